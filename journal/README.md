@@ -73,7 +73,9 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Less work for each part](less-for-each-part.md)
 - [One table of keys, and warming](key-table.md)
 - [The fleet, with five votes](five-vote-fleet.md)
-- [The order of locked keys](key-order.md)
+- [The order of locked keys](key-order.md). *Gone:* for [families](families.md)
+- [Families: a scan costs what it finds](families.md)
+- [Readers fetch, compare and answer](readers.md)
 - [Bytes, hashes and rules](bytes-and-hashes.md). *Gone:* passing on outcomes
 - [Letting the stages run freely](free-running-stages.md)
 - [Counting packets, and sending fewer](packets.md)

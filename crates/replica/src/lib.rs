@@ -53,10 +53,10 @@ mod table;
 mod upgrade;
 mod vote;
 
-pub use admit::{Stopwatch, most_undecided};
-pub use context::{DISK_FORMAT, PREVIOUS_DISK_FORMAT, Screen, Screened};
+pub use admit::{READER_JOBS, Stopwatch, most_undecided};
+pub use context::{DISK_FORMAT, PREVIOUS_DISK_FORMAT, Screen, Screened, Spare};
 pub use io::{
-    Change, Done, Durable, Effects, Event, Events, Fetch, Job, Log, Mail, Plane, ROW_WORK_BYTES,
+    Change, Done, Durable, Effects, Event, Events, Job, Log, Mail, Newest, Plane, ROW_WORK_BYTES,
     RowChange, Rows, Scanned, Snapshot, SortedRows, Space, Store, StoreError, Visit,
     founding_record, is_hard_state,
 };

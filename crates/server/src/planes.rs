@@ -5,12 +5,9 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::{mem, thread};
 
-use ledgerline_replica::{Done, Job, Plane};
+use ledgerline_replica::{Done, Job, Plane, READER_JOBS};
 use ledgerline_storage::{MERGING_NICENESS, Pool};
 use parking_lot::Mutex;
-
-/// From a disk they mostly wait, so this is the depth of its queue.
-const READERS: usize = 32;
 
 /// A rebuilding peer keeps up to 16 pages waiting at a replica, and each waits for its documents one by one.
 const READERS_OF_PAGES: usize = 16;
@@ -49,7 +46,7 @@ impl Planes {
     pub fn new(voter: Waker) -> Planes {
         Planes {
             sealer: Pool::new("sealer", 1),
-            readers: Pool::new("readers", READERS),
+            readers: Pool::new("readers", READER_JOBS),
             // From memory they would crowd out the vote, so they have a merge's priority.
             peer_pages: Pool::new("store-pages", READERS_OF_PAGES).nicer_by(MERGING_NICENESS),
             archive: Pool::new("store-reads", READERS_OF_THE_ARCHIVE),
@@ -57,16 +54,19 @@ impl Planes {
         }
     }
 
-    pub fn start(&self, jobs: Vec<Job>) {
-        for job in jobs {
-            let pool = match job.plane() {
+    /// A plane gets all of its jobs at once, so that the caller wakes only one of its threads.
+    pub fn start(&self, mut jobs: Vec<Job>) {
+        while let Some(plane) = jobs.first().map(Job::plane) {
+            let pool = match plane {
                 Plane::Sealer => &self.sealer,
                 Plane::Readers => &self.readers,
                 Plane::PeerPages => &self.peer_pages,
                 Plane::Archive => &self.archive,
             };
-            let ended = Arc::clone(&self.ended);
-            pool.run([move || ended.run(job)]);
+            pool.run(jobs.extract_if(.., |job| job.plane() == plane).map(|job| {
+                let ended = Arc::clone(&self.ended);
+                move || ended.run(job)
+            }));
         }
     }
 

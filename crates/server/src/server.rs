@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use ledgerline_protocol::{
     Charter, FolderMark, Health, MacKeys, Phase, Signer, Timestamp, Verifier,
 };
-use ledgerline_replica::{Effects, Recovery, Replica, StoreError};
+use ledgerline_replica::{Effects, Recovery, Replica, Spare, StoreError};
 use ledgerline_storage::{DataFolder, Owner, RocksStore, Seed};
 use ledgerline_transport::Cadence;
 use prometheus_client::metrics::counter::Counter;
@@ -312,6 +312,8 @@ impl Server {
         let governed = life.versions(now);
         network.deliver(now, &mut life.batch.messages);
         let next_round = self.cadence.next_round(began, life.batch.messages.len());
+        let has_processors = self.pace.wants_threads(self.load.is_some());
+        life.replica.spare(if has_processors { Spare::ForLongReads } else { Spare::Nothing });
         network.send(now, log.commit(self.step(life, now)?)?);
         self.tick_ended(began, life);
 
@@ -341,6 +343,7 @@ impl Server {
         governed: [u32; 3],
     ) -> Result<(), ServerError> {
         let mut next_tick = Instant::now();
+        life.replica.spare(Spare::ForAllReads);
         loop {
             self.pace.rest_until(next_tick, true);
             let fullness = (self.cadence.messages_per_s() / LONGEST_BEAT_FROM).min(1.0);

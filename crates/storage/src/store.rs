@@ -35,7 +35,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{Epoch, RowKey, ShardId};
-use ledgerline_replica::{Change, Fetch, Scanned, Snapshot, Space, Store, StoreError, Visit};
+use ledgerline_replica::{Change, Newest, Scanned, Snapshot, Space, Store, StoreError, Visit};
 use rocksdb::{DB, ErrorKind, IteratorMode, ReadOptions};
 use rustix::io::Errno;
 
@@ -45,9 +45,10 @@ use batch::{Batch, get_through, scan_through};
 use census::Census;
 use fetching::Fetching;
 use flusher::{Flusher, Occasion};
-use gaps::{Gaps, Survey};
+use gaps::{Gaps, State, Survey};
 pub use options::MERGING_NICENESS;
 use pause::Pause;
+use scanning::Lent;
 use space::Gauge;
 pub use upkeep::DEFAULT_CACHE_BYTES;
 use upkeep::Upkeep;
@@ -66,11 +67,6 @@ const CENSUS_ONE_IN: usize = 2;
 
 /// How long a measure of the disk stands.
 const SPACE_LIFE: Duration = Duration::from_millis(100);
-
-/// How many threads fetch a tick's rows at most, and how many keys make it worth waking another.
-/// From a disk they mostly wait, so that is the depth of its queue. From memory they only compute.
-const COLD_READERS: (usize, usize) = (32, 4);
-const WARM_READERS: (usize, usize) = (3, 64);
 
 /// A job that fetches rows from a disk mostly waits, so it starts other threads to wait beside it.
 const KEYS_FOR_A_HELPER: usize = 8;
@@ -187,6 +183,16 @@ impl Database {
     }
 }
 
+impl Newest for Database {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.get_newest(key)
+    }
+
+    fn lacks(&self, key: &[u8]) -> bool {
+        self.is_new(key)
+    }
+}
+
 type RocksSnapshot<'a> = rocksdb::Snapshot<'a>;
 
 self_cell::self_cell!(
@@ -219,25 +225,19 @@ impl View {
     fn scan_with(&self, fills_cache: bool, range: Range<&[u8]>, visit: &mut Visit<'_>) {
         self.frozen.borrow_owner().scan(&self.waiting, || self.options(fills_cache), range, visit);
     }
-}
 
-impl Snapshot for View {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        let waiting = get_through(self.waiting.iter(), key);
-        self.frozen.borrow_owner().get(waiting, &self.options(true), key)
-    }
-
-    /// A background read goes through much that no one will ask for again.
-    fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
-        self.scan_with(false, from..before, visit);
+        let (database, waiting) =
+            (self.frozen.borrow_owner(), get_through(self.waiting.iter(), key));
+        database.warmth.observe(|| database.get(waiting, &self.options(true), key))
     }
 
     /// The caller takes keys too, so it needs no helper to start.
     fn fetch(&self, keys: Vec<Vec<u8>>, room_bytes: usize) -> Vec<(usize, Option<Vec<u8>>)> {
         let warmth = &self.frozen.borrow_owner().warmth;
         let helpers = if warmth.is_cold() { keys.len() / KEYS_FOR_A_HELPER } else { 0 };
-        let fetching = Fetching::new(keys, room_bytes, |_| false);
-        let read = || fetching.read_with(|key| warmth.observe(|| self.get(key)));
+        let fetching = Fetching::new(keys, room_bytes);
+        let read = || fetching.read_with(|key| self.get(key));
         thread::scope(|scope| {
             for _ in 0..helpers.min(MOST_HELPERS) {
                 let _ = thread::Builder::new().name("store-rows".into()).spawn_scoped(scope, read);
@@ -264,7 +264,6 @@ pub struct RocksStore {
     /// With when it was measured.
     space: Cell<Option<(Instant, Space)>>,
     flusher: Flusher,
-    row_readers: Pool,
     /// One thread, so that each survey knows the gaps that the last has found.
     surveyor: Pool,
 }
@@ -371,7 +370,6 @@ impl RocksStore {
             reclaiming: Arc::default(),
             space: Cell::default(),
             flusher: Flusher::start(flush).map_err(failed)?,
-            row_readers: Pool::new("store-rows", COLD_READERS.0),
             surveyor: Pool::new("store-surveys", 1),
         };
         store.start_census()?;
@@ -446,6 +444,12 @@ impl RocksStore {
             .max()
     }
 
+    /// Those that scans have asked for, on any thread.
+    fn begin_surveys(&self) {
+        let wanted = self.database.gaps().take_wanted();
+        wanted.into_iter().for_each(|survey| self.survey(survey));
+    }
+
     fn survey(&self, survey: Survey) {
         let view = self.view(survey.at);
         if self.database.gaps().begin(&survey, view.waiting.iter().map(|batch| &**batch)) {
@@ -481,7 +485,7 @@ impl Drop for RocksStore {
 impl Store for RocksStore {
     fn get(&self, at: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>> {
         match at {
-            Some(epoch) => self.database.warmth.observe(|| self.pinned(epoch).get(key)),
+            Some(epoch) => self.pinned(epoch).get(key),
             None if self.database.is_new(key) => None,
             None => self.database.get_newest(key),
         }
@@ -508,37 +512,39 @@ impl Store for RocksStore {
         let waiting =
             view.as_ref().map_or_else(|| database.backlog.batches(), |it| it.waiting.clone());
         let options = || view.as_ref().map_or_else(ReadOptions::default, |view| view.options(true));
-        let (scanned, wants_survey) =
-            database.scan_within((at, &waiting), options, range.clone(), most_bytes, visit);
-        if wants_survey {
-            // Of the newest state too, or every later snapshot would need its own.
-            for at in at.into_iter().map(Some).chain([None]) {
-                self.survey(Survey { at, range: range.start.to_vec()..range.end.to_vec() });
+        // Gaps must not overlap, so only one search may be under way. Surveys are begun by this thread.
+        let is_alone = database.gaps().is_idle();
+        let (scanned, passed) = database.scan_within(
+            (State::at(at), &waiting),
+            options,
+            range.clone(),
+            most_bytes,
+            visit,
+        );
+        // The next scan may come before the survey has ended.
+        if let Some(passed) = passed.filter(|_| is_alone) {
+            let (survey, mut gaps) =
+                (Survey { at, range: range.start.to_vec()..range.end.to_vec() }, database.gaps());
+            if gaps.begin(&survey, waiting.iter().map(|batch| &**batch)) {
+                gaps.finish(&survey, passed);
             }
         }
+        self.begin_surveys();
         scanned
+    }
+
+    fn newest(&self) -> Arc<dyn Newest> {
+        self.database.clone()
     }
 
     fn is_cold(&self) -> bool {
         self.database.warmth.is_cold()
     }
 
-    /// The thread that waits takes keys too, so it never waits for a reader that has not begun.
-    fn fetch(&self, keys: Vec<Vec<u8>>, room_bytes: usize) -> Fetch {
-        let (most, keys_each) = if self.is_cold() { COLD_READERS } else { WARM_READERS };
-        let fetching = Arc::new(Fetching::new(keys, room_bytes, |key| self.database.is_new(key)));
-        let readers = fetching.keys_to_read().div_ceil(keys_each).min(most);
-        let (database, shared) = (Arc::clone(&self.database), Arc::clone(&fetching));
-        let read = move || shared.read_with(|key| database.get_newest(key));
-        self.row_readers.run(std::iter::repeat_n(read.clone(), readers));
-        Box::new(move || {
-            read();
-            fetching.finish()
-        })
-    }
-
     fn snapshot(&self, at: Option<Epoch>) -> Arc<dyn Snapshot> {
-        self.view(at)
+        self.begin_surveys();
+        let state = at.map_or_else(|| self.database.gaps().pass(), State::Pinned);
+        Arc::new(Lent(self.view(at), state))
     }
 
     fn write(&mut self, changes: Vec<Change>) {
@@ -564,6 +570,8 @@ impl Store for RocksStore {
     }
 
     fn space(&self) -> Space {
+        // Every tick asks, and the end of a reader's scan causes one.
+        self.begin_surveys();
         let fresh = self.space.get().filter(|(measured, _)| measured.elapsed() < SPACE_LIFE);
         let (measured, space) = fresh.unwrap_or_else(|| (Instant::now(), self.measure()));
         self.space.set(Some((measured, space)));

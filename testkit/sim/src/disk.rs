@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Epoch, ShardId, Timestamp};
 use ledgerline_replica::{
-    Change, Fetch, Log, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store, StoreError, Visit,
+    Change, Log, Newest, ROW_WORK_BYTES, Scanned, Snapshot, Space, Spare, Store, StoreError, Visit,
     is_hard_state,
 };
 
@@ -35,6 +35,8 @@ pub struct Hardware {
     /// The longest that the sealer takes over a job, and that a reader does.
     pub sealing: Duration,
     pub reading: Duration,
+    /// What every replica hands to readers. Otherwise that goes by its seat.
+    pub spare: Option<Spare>,
     /// What the stopwatch says that each message, vote and check takes.
     pub job: Duration,
     /// Whether simulated time passes for that, and for each vote and ack that is heard. A tick then sends nothing
@@ -52,6 +54,7 @@ impl Default for Hardware {
             background_read: Duration::ZERO,
             sealing: Duration::ZERO,
             reading: Duration::ZERO,
+            spare: None,
             job: Duration::ZERO,
             charges_for_work: false,
         }
@@ -212,11 +215,32 @@ impl Snapshot for Kept {
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
         Past(&self.0.contents(), self.1).scan(from, before, visit);
     }
+
+    /// It passes deleted rows anew each time. No simulation deletes so many that this would matter.
+    fn scan_within(
+        &self,
+        range: Range<&[u8]>,
+        most_bytes: usize,
+        visit: &mut Visit<'_>,
+    ) -> Scanned {
+        let (contents, mut scanned) = (self.0.contents(), Scanned::default());
+        let rows = contents.rows.range::<[u8], _>(between(range.start, range.end));
+        for (key, row) in rows.filter(|_| contents.error.is_none()) {
+            let value = value_at(row, self.1);
+            scanned.work_bytes += ROW_WORK_BYTES + value.map_or(0, <[u8]>::len);
+            contents.scanned_bytes.add(value.map_or(0, <[u8]>::len));
+            scanned.is_cut_short = scanned.work_bytes > most_bytes;
+            if scanned.is_cut_short || value.is_some_and(|value| visit(key, value).is_break()) {
+                break;
+            }
+        }
+        scanned
+    }
 }
 
 struct Past<'a>(&'a Contents, Moment);
 
-impl Snapshot for Past<'_> {
+impl Past<'_> {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         let Past(contents, moment) = *self;
         let row = contents.rows.get(key).filter(|_| contents.error.is_none())?;
@@ -445,6 +469,19 @@ impl MemoryStore {
     }
 }
 
+struct Present(MemoryStore);
+
+impl Newest for Present {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(None, key)
+    }
+
+    /// A slow disk is as a store that has too many keys to list them.
+    fn lacks(&self, key: &[u8]) -> bool {
+        !self.0.is_cold() && !self.0.contents().rows.contains_key(key)
+    }
+}
+
 impl Store for MemoryStore {
     fn get(&self, at: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>> {
         let contents = self.contents();
@@ -456,7 +493,6 @@ impl Store for MemoryStore {
         Past(&contents, contents.moment(at)).scan(from, before, visit);
     }
 
-    /// It passes deleted rows anew each time. No simulation deletes so many that this would matter.
     fn scan_within(
         &self,
         at: Option<Epoch>,
@@ -464,32 +500,15 @@ impl Store for MemoryStore {
         most_bytes: usize,
         visit: &mut Visit<'_>,
     ) -> Scanned {
-        let (contents, mut scanned) = (self.contents(), Scanned::default());
-        let rows = contents.rows.range::<[u8], _>(between(range.start, range.end));
-        for (key, row) in rows.filter(|_| contents.error.is_none()) {
-            let value = value_at(row, contents.moment(at));
-            scanned.work_bytes += ROW_WORK_BYTES + value.map_or(0, <[u8]>::len);
-            contents.scanned_bytes.add(value.map_or(0, <[u8]>::len));
-            scanned.is_cut_short = scanned.work_bytes > most_bytes;
-            if scanned.is_cut_short || value.is_some_and(|value| visit(key, value).is_break()) {
-                break;
-            }
-        }
-        scanned
+        Kept(self.clone(), self.contents().moment(at)).scan_within(range, most_bytes, visit)
+    }
+
+    fn newest(&self) -> Arc<dyn Newest> {
+        Arc::new(Present(self.clone()))
     }
 
     fn is_cold(&self) -> bool {
         !self.contents().background_read.is_zero()
-    }
-
-    /// The rows are as old as they may be.
-    fn fetch(&self, keys: Vec<Vec<u8>>, mut room_bytes: usize) -> Fetch {
-        let rows = Vec::from_iter(keys.iter().enumerate().map_while(|(place, key)| {
-            let row = (room_bytes > 0).then(|| self.get(None, key))?;
-            room_bytes = room_bytes.saturating_sub(row.as_ref().map_or(0, Vec::len));
-            Some((place, row))
-        }));
-        Box::new(|| rows)
     }
 
     fn snapshot(&self, at: Option<Epoch>) -> Arc<dyn Snapshot> {

@@ -16,15 +16,21 @@ pub struct Planes {
     dice: Dice,
     /// Each with when its result is due.
     jobs: Vec<(Timestamp, Progress)>,
+    /// While a script holds them back, what the readers have found. They do their work at once.
+    pub held_reports: Option<Vec<Done>>,
 }
 
 impl Planes {
     pub fn new(seed: u64) -> Planes {
-        Planes { dice: Dice::new(seed), jobs: Vec::new() }
+        Planes { dice: Dice::new(seed), jobs: Vec::new(), held_reports: None }
     }
 
     pub fn start(&mut self, jobs: Vec<Job>, now: Timestamp, hardware: &Hardware) {
         for job in jobs {
+            if let (Plane::Readers, Some(held)) = (job.plane(), &mut self.held_reports) {
+                held.extend(job.run());
+                continue;
+            }
             let takes = match job.plane() {
                 Plane::Sealer => self.dice.up_to(hardware.sealing),
                 Plane::Readers => self.dice.up_to(hardware.reading),
@@ -36,6 +42,11 @@ impl Planes {
             };
             self.jobs.extend(progress.map(|it| (now + takes, it)));
         }
+    }
+
+    pub fn release_reports(&mut self, now: Timestamp) {
+        let held = self.held_reports.take().into_iter().flatten();
+        self.jobs.extend(held.map(|done| (now, Progress::Ended(done))));
     }
 
     pub fn next_due(&self) -> Timestamp {

@@ -10,7 +10,7 @@ use ledgerline_protocol::{
     Address, Charter, Levels, MacKeys, Message, Party, Peer, ReplicaId, Signer, Timestamp, Verifier,
 };
 use ledgerline_replica::{
-    Effects, Event, Log, Recovery, Replica, Revival, RevivalMark, Screen, StoreError,
+    Effects, Event, Log, Recovery, Replica, Revival, RevivalMark, Screen, Spare, StoreError,
     founding_record,
 };
 
@@ -77,7 +77,7 @@ pub struct Process {
     pub seats: Arc<Charter>,
     /// The tick that is waiting for its log to be synced.
     syncing: Option<Effects>,
-    planes: Planes,
+    pub planes: Planes,
     idle_ticks: u32,
     /// How often its stopwatch has been read, which is once for each job and a few times for each tick.
     readings: Arc<AtomicU32>,
@@ -260,6 +260,8 @@ impl Node {
         process.idle_ticks = if process.inbox.is_empty() { process.idle_ticks + 1 } else { 0 };
         assert!(process.idle_ticks < SPINNING_TICKS, "{} is spinning", self.id);
         // As a server does or does not, by how busy it is.
+        let spare = [Spare::ForAllReads, Spare::Nothing, Spare::ForAllReads, Spare::ForLongReads];
+        process.replica.spare(hardware.spare.unwrap_or(spare[self.id.seat.index() % spare.len()]));
         if self.id.seat.index().is_multiple_of(2) {
             let batch = process.inbox.iter().map(|(from, message)| (*from, message));
             process.replica.receive_screened(process.screen.check(batch));

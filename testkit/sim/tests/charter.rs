@@ -194,7 +194,7 @@ fn a_part_that_waits_for_a_permit_does_not_outlive_the_key_that_sent_it() {
 }
 
 #[test]
-fn a_request_that_waits_for_its_rows_does_not_outlive_the_key_that_sent_it() {
+fn a_part_that_came_under_an_old_key_gets_no_reader_and_no_vote_under_the_new_one() {
     let hardware = Hardware { background_read: ms(1), ..Hardware::default() };
     let mut world = World::new(Setup { hardware, ..Setup::default() });
     let change = proposal(&world, |terms| {
@@ -208,14 +208,14 @@ fn a_request_that_waits_for_its_rows_does_not_outlive_the_key_that_sent_it() {
     let (header, part) = (early.header, early.parts[0].1.clone());
 
     let [voter, ..] = cast();
-    let fetches = world.count(voter, Event::ReadAhead);
+    let [parts, fetches] = [Event::PartArrived, Event::ReadAhead].map(|it| world.count(voter, it));
     world.send(raw(LODGER), voter, Request::Prepare { header: header.clone(), part });
-    world.run_until(|world| world.count(voter, Event::ReadAhead) > fetches);
+    world.run_until(|world| world.count(voter, Event::PartArrived) > parts);
     world.pause(voter);
     run_until_it_begins(&mut world, &change);
     world.resume(voter);
     world.run_for(ms(100));
-    assert_eq!(world.vote(voter, &header), None);
+    assert_eq!((world.vote(voter, &header), world.count(voter, Event::ReadAhead)), (None, fetches));
     world.settle();
 }
 

@@ -129,7 +129,7 @@ pub(super) const JOBS_PER_READING: u32 = 16;
 
 /// A job that reads more than this is large. Large jobs may take half of the time, and one member's a quarter,
 /// in microseconds. Beyond that, a job is cut short where it would become large.
-pub(super) const SMALL_JOB_BYTES: usize = 2 << 20;
+pub(crate) const SMALL_JOB_BYTES: usize = 2 << 20;
 pub(super) const ALL_LARGE_JOBS: Rate = Rate { per_s: 500_000, burst: 64_000 };
 pub(super) const OWN_LARGE_JOBS: Rate = Rate { per_s: 250_000, burst: 32_000 };
 
@@ -141,6 +141,36 @@ pub(super) const DELAY_STEP: Duration = Duration::from_millis(15);
 
 /// The tick of a replica that never rests is at most so many times its step. The rest is the driver's work.
 pub(super) const TICK_PER_STEP: u32 = 16;
+
+// The readers.
+
+/// How much of one kind of errand may be out at once.
+pub(crate) struct Lane {
+    pub jobs: usize,
+    /// One member's, among those.
+    pub shares: usize,
+    /// Each takes no further errand once it has cost so much, in bytes of reading.
+    pub job_bytes: usize,
+    pub share_bytes: usize,
+    /// To wake a thread costs as much as a row from memory. So while the store is warm, a job is given this many.
+    pub errands: usize,
+}
+
+pub(crate) const SHORT_LANE: Lane =
+    Lane { jobs: 32, shares: 8, job_bytes: 2 << 20, share_bytes: 512 << 10, errands: 32 };
+pub(crate) const LONG_LANE: Lane =
+    Lane { jobs: 8, shares: 4, job_bytes: 8 << 20, share_bytes: 8 << 20, errands: 8 };
+pub(crate) const LARGE_LANE: Lane =
+    Lane { jobs: 1, shares: 1, job_bytes: 1, share_bytes: 1, errands: 1 };
+
+/// The most jobs that a replica has out with its readers. From a disk they mostly wait, so each should have a thread.
+pub const READER_JOBS: usize = SHORT_LANE.jobs + LONG_LANE.jobs + LARGE_LANE.jobs;
+
+/// The most errands in a share.
+pub(crate) const SHARE_ERRANDS: usize = 128;
+
+/// The keys that a member's waiting errands of one kind may hold. Each counts for at least one.
+pub(crate) const ERRAND_WEIGHT: usize = 16_384;
 
 // Rate limits, for each party.
 

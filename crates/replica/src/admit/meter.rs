@@ -49,9 +49,20 @@ impl Meter {
 
     pub fn begin_job(&mut self, party: Party, now: Timestamp) {
         let Party::Member(member) = party else { return };
-        let may_be_large = self.all_large_jobs.is_open(ALL_LARGE_JOBS, now)
-            && self.own_large_jobs.get(member).is_open(OWN_LARGE_JOBS, now);
-        self.uncapped = may_be_large.then_some(member);
+        self.uncapped = self.may_be_large(member, now).then_some(member);
+    }
+
+    /// Whether a job of this member's may be, here or on a reader.
+    pub fn may_be_large(&self, member: MemberId, now: Timestamp) -> bool {
+        self.all_large_jobs.is_open(ALL_LARGE_JOBS, now)
+            && self.own_large_jobs.get(member).is_open(OWN_LARGE_JOBS, now)
+    }
+
+    pub fn charge_large(&mut self, member: MemberId, cost: Duration, now: Timestamp) {
+        // The process may have been paused meanwhile.
+        let cost_us = cost.min(LONGEST_SHIFT).as_micros() as u64;
+        self.all_large_jobs.charge(ALL_LARGE_JOBS, cost_us, now);
+        self.own_large_jobs.get_mut(member).charge(OWN_LARGE_JOBS, cost_us, now);
     }
 
     /// The most that may be read for a member now, unless its job may be large.
@@ -75,10 +86,7 @@ impl Meter {
             self.total += cost;
             self.were_quick = cost < QUICK_JOB * take(&mut self.jobs);
             if let Some(member) = uncapped.filter(|_| is_large) {
-                // The process may have been paused meanwhile.
-                let cost_us = cost.min(LONGEST_SHIFT).as_micros() as u64;
-                self.all_large_jobs.charge(ALL_LARGE_JOBS, cost_us, now);
-                self.own_large_jobs.get_mut(member).charge(OWN_LARGE_JOBS, cost_us, now);
+                self.charge_large(member, cost, now);
             }
         }
         self.total

@@ -44,12 +44,14 @@ use ledgerline_protocol::{
 use crate::safety::vote_rules::Validity;
 pub(crate) use allowance::{Allowance, Taken};
 pub(crate) use backlog::Waiting;
+pub use limits::READER_JOBS;
 use limits::{
     BACKLOG_BYTES, CHANGE_WORK_BYTES, FEW_LOCKS, KEY_QUOTA_BYTES, LATE_ADD_GRACES, LOCKS_MET,
     NEW_TERMS_BYTES,
 };
 pub(crate) use limits::{
-    PARKED_READS, PASSING_WORK_BYTES, READING_BYTES_PER_S, SHIFTS_WAITED, SHOWN_WRITERS,
+    ERRAND_WEIGHT, LARGE_LANE, LONG_LANE, Lane, PARKED_READS, PASSING_WORK_BYTES,
+    READING_BYTES_PER_S, SHARE_ERRANDS, SHIFTS_WAITED, SHORT_LANE, SHOWN_WRITERS, SMALL_JOB_BYTES,
     SMALL_PART_BYTES, SPECULATIVE_FINISHERS, STEP_WORK_BYTES, TRANSACTION_BYTES,
 };
 pub(crate) use meter::Meter;

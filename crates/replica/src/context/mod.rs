@@ -1,10 +1,12 @@
 //! What every handler is handed: who we are, the clocks, the outbox, and the state that all share.
 
 mod background;
+mod dealing;
 mod format;
 mod freezes;
 mod guards;
 mod pulse;
+mod readers;
 mod screen;
 mod signatures;
 mod splitting;
@@ -30,6 +32,8 @@ use crate::state::{Ledger, Reach, Watermarks};
 pub(crate) use background::{Finding, PAGES_AT_ONCE, Strays};
 pub use format::{DISK_FORMAT, PREVIOUS_DISK_FORMAT};
 pub(crate) use guards::EPOCHS_IN_MEMORY;
+pub use readers::Spare;
+pub(crate) use readers::{Asker, Built, Errand, Length, MOST_ERRANDS, Report, Words};
 pub use screen::{Screen, Screened};
 use signatures::SignatureChecks;
 pub(crate) use signatures::{batch_bytes, bytes_of};
@@ -58,6 +62,7 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     pub screened: Screened,
     pub effects: Effects,
     pub jobs: Jobs,
+    pub readers: dealing::Readers,
     pub events: Events,
     pub timers: Timers,
     /// When some background task next wants a tick. Each sets it anew in every tick.
@@ -87,7 +92,7 @@ impl<S: Store> Context<S> {
             Some(_) => Arc::new(mac_keys.following(charter.clone())),
             None => mac_keys,
         };
-        let mut ledger = Ledger::open(store);
+        let mut ledger = Ledger::open(store, seed);
         let shard = mac_keys.owner().shard;
         let origin = charter.first_epoch(charter.ancestor_of(shard)) - 1;
         ledger.begin_after(origin);
@@ -113,6 +118,7 @@ impl<S: Store> Context<S> {
             screened: Screened::default(),
             effects: Effects::default(),
             jobs: Jobs::default(),
+            readers: dealing::Readers::default(),
             events: Events::default(),
             timers: Timers::default(),
             wake: Timestamp::default(),
@@ -185,7 +191,7 @@ impl<S: Store + ?Sized> Context<S> {
 
     /// How much a member's request with so many `ranges` may pass at this moment.
     pub fn reach(&self, ranges: usize) -> Reach {
-        self.meter.cap_bytes().map_or(Reach::USUAL, |it| Reach::within(it, ranges))
+        Reach::under(self.meter.cap_bytes(), ranges)
     }
 
     pub fn wake(&self) -> Timestamp {

@@ -1,9 +1,10 @@
-//! The checks that need nothing of a replica's state, made ahead of the tick: rule 1, MACs, and signatures.
+//! The checks that need nothing of a replica's state, made ahead of the tick: rule 1, MACs, signatures, and a
+//! glance at the rows that are in memory.
 //!
 //! A driver with threads to spare makes them there, for a whole batch. Whatever it has not checked, the tick checks
 //! by the same functions when it gets that far. So screening changes where the work is done, and no answer.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 use ledgerline_protocol::{
@@ -15,6 +16,7 @@ use super::Context;
 use super::signatures::{CheckedBatches, SignatureChecks};
 use crate::io::{Event, Store};
 use crate::safety::vote_rules::Validity;
+use crate::state::{Claims, SealedRows, Word};
 
 /// No quota has been asked yet, so a part with more items, or slow rules, is left until its author's has.
 const SCREENED_ITEMS: usize = 64;
@@ -25,13 +27,15 @@ pub struct Screen {
     /// Under the verifier's chain of charters.
     mac_keys: Arc<MacKeys>,
     signature_checks: SignatureChecks,
+    /// It must not keep the store open.
+    rows: Weak<SealedRows>,
 }
 
 /// What was found in one batch.
 #[derive(Default)]
 pub struct Screened {
-    /// What rule 1 says of the parts that are the ones their headers name.
-    validities: HashMap<Stamp, Validity>,
+    /// What rule 1 says of the parts that are the ones their headers name, and what memory says of the valid ones' rows.
+    validities: HashMap<Stamp, (Validity, Option<Word>)>,
     /// What relayed MACs have shown, and under which version of the charter.
     shown: HashMap<(Stamp, u32), Shown>,
     batches: CheckedBatches,
@@ -44,6 +48,7 @@ impl<S: Store + ?Sized> Context<S> {
             verifier: self.verifier.fork(),
             mac_keys: self.mac_keys.clone(),
             signature_checks: self.signature_checks.clone(),
+            rows: Arc::downgrade(self.ledger.sealed_rows()),
         }
     }
 
@@ -99,7 +104,9 @@ impl Screen {
         match request {
             Request::Prepare { header, part } => {
                 let validity = self.validity(from, header, part);
-                screened.validities.extend(validity.map(|it| (header.stamp(), it)));
+                let rows = validity.filter(Validity::is_valid).and_then(|_| self.rows.upgrade());
+                let word = rows.map(|rows| rows.glance(part.claims()));
+                screened.validities.extend(validity.map(|it| (header.stamp(), (it, word))));
             }
             Request::DecideRelayed { header, verdicts } => {
                 let about = (header.stamp(), self.charter().version());
@@ -151,10 +158,6 @@ impl Screen {
 }
 
 impl Screened {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.validities.is_empty()
-    }
-
     pub fn join(&mut self, other: Screened) {
         self.validities.extend(other.validities);
         self.batches.join(other.batches);
@@ -173,7 +176,11 @@ impl Screened {
 
     /// On the part that `header` names.
     pub(crate) fn validity(&self, header: &Header) -> Option<Validity> {
-        self.validities.get(&header.stamp()).copied()
+        self.validities.get(&header.stamp()).map(|(validity, _)| *validity)
+    }
+
+    pub(crate) fn word(&self, header: &Header) -> Option<Word> {
+        self.validities.get(&header.stamp())?.1
     }
 
     /// It is given once, since other messages on that transaction may show more. A longer chain may have
@@ -197,13 +204,13 @@ mod tests {
         let (mut verifier, signature_checks) = (verifier(), SignatureChecks::default());
         verifier.refuse_longer_chains();
         signature_checks.begin_tick(TS);
-        Screen { verifier, mac_keys: keys_of(me), signature_checks }
+        Screen { verifier, mac_keys: keys_of(me), signature_checks, rows: Weak::new() }
     }
 
     /// Another thread's.
-    fn fork(Screen { verifier, mac_keys, signature_checks }: &Screen) -> Screen {
+    fn fork(Screen { verifier, mac_keys, signature_checks, .. }: &Screen) -> Screen {
         let (mac_keys, signature_checks) = (mac_keys.clone(), signature_checks.clone());
-        Screen { verifier: verifier.fork(), mac_keys, signature_checks }
+        Screen { verifier: verifier.fork(), mac_keys, signature_checks, rows: Weak::new() }
     }
 
     /// As it comes off the wire.

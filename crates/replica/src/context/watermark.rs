@@ -41,6 +41,15 @@ impl<S: Store + ?Sized> Context<S> {
         if is_held_up { expired.min(watermark) } else { expired }
     }
 
+    /// What is found current at a `time` is held against the sealed writes after this epoch.
+    pub(super) fn watermark_for(&self, time: Option<Timestamp>) -> Epoch {
+        // The shard's clock can go back a little.
+        let in_memory_from = self.ledger.metadata().watermarks.in_memory.time;
+        self.timeline
+            .at(time.unwrap_or((self.clock - Check::SEALED_SPAN).max(in_memory_from)))
+            .epoch
+    }
+
     /// Whether we have all that is sealed of some keys and ranges, or else the other replicas that find them
     /// current are sure to have it. A sealed check has no `time`, and they answer it at about this moment.
     pub fn may_vouch<'a>(
@@ -50,12 +59,9 @@ impl<S: Store + ?Sized> Context<S> {
         ranges: &[Found],
         reach: Reach,
     ) -> Result<bool, CutShort> {
-        // The shard's clock can go back a little.
-        let in_memory_from = self.ledger.metadata().watermarks.in_memory.time;
-        let earliest = time.unwrap_or((self.clock - Check::SEALED_SPAN).max(in_memory_from));
-        let (latest, watermark) = (time.unwrap_or(self.latest_clock()), self.timeline.at(earliest));
+        let (latest, watermark) = (time.unwrap_or(self.latest_clock()), self.watermark_for(time));
         let applied = self.ledger.applied_or_applying();
         Ok(self.standing.is_abreast(applied, latest, self.charter.timing())
-            && self.ledger.shows_writes_after(watermark.epoch, keys, ranges, reach)?)
+            && self.ledger.shows_writes_after(watermark, keys, ranges, reach)?)
     }
 }

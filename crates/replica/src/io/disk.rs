@@ -54,12 +54,11 @@ pub trait Store: 'static {
         visit: &mut Visit<'_>,
     ) -> Scanned;
 
+    /// A way to the newest rows, for any thread.
+    fn newest(&self) -> Arc<dyn Newest>;
+
     /// Whether reads of the newest state have lately had to wait for the disk.
     fn is_cold(&self) -> bool;
-
-    /// Begins to read the keys, without holding up the caller. Their waits for the disk overlap. Each
-    /// row is the newest at some moment before the fetch ends. No more are begun once they fill the room.
-    fn fetch(&self, keys: Vec<Vec<u8>>, room_bytes: usize) -> Fetch;
 
     /// The state pinned `at` an epoch, or else the present one, for a job. The pin must exist now, and may go meanwhile.
     fn snapshot(&self, at: Option<Epoch>) -> Arc<dyn Snapshot>;
@@ -113,6 +112,17 @@ pub trait Snapshot: Send + Sync {
             Some((place, row))
         }))
     }
+
+    fn scan_within(&self, range: Range<&[u8]>, most_bytes: usize, visit: &mut Visit<'_>)
+    -> Scanned;
+}
+
+/// The newest state of a [`Store`]. A row is the newest at some moment during the call. It fails as the store does.
+pub trait Newest: Send + Sync {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// Whether memory alone shows that there is no such row.
+    fn lacks(&self, key: &[u8]) -> bool;
 }
 
 /// What a [`Store`] takes of its disk, and what is left.
@@ -144,9 +154,6 @@ pub struct Scanned {
 
 /// What it costs to pass a row, even a deleted one, in bytes of reading.
 pub const ROW_WORK_BYTES: usize = 128;
-
-/// Waits for a [`Store::fetch`] to end, and gives each row that it read with its key's place.
-pub type Fetch = Box<dyn FnOnce() -> Vec<(usize, Option<Vec<u8>>)> + Send>;
 
 /// Takes a row's key and value, and says whether to go on.
 pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;

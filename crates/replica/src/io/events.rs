@@ -75,7 +75,7 @@ events! {
     ReaderCleared "reader_cleared",
     /// Voted abort on a write that came late, and was stamped before a reader that had been cleared.
     BehindReader "behind_reader",
-    /// Fetched several rows at once from a store that has been waiting for its disk.
+    /// Ended a tick by handing the readers rows or ranges that requests are waiting for.
     ReadAhead "read_ahead",
     /// Relayed MACs did not convince it.
     MacsGarbled "macs_garbled",

@@ -11,7 +11,7 @@ mod timers;
 mod wal_record;
 
 pub use disk::{
-    Change, Fetch, Log, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store, StoreError, Visit,
+    Change, Log, Newest, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store, StoreError, Visit,
 };
 pub use effects::{Durable, Effects, Mail};
 pub use events::{Event, Events};

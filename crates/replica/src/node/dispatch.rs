@@ -28,8 +28,6 @@ impl<S: Store> Replica<S> {
         let batches = self.take_batches(&mut inbox);
         lap(&mut self.laps, "verifying batches");
         self.table.warm_for(&self.cx, inbox.iter().map(|(_, message)| message));
-        self.prefetcher.exchange(&mut self.cx, &mut inbox);
-        lap(&mut self.laps, "fetching ahead");
         self.cx.effects.expect(inbox.len());
         if !self.messages.is_empty() {
             self.take_latest_beacons(&mut inbox);

@@ -14,11 +14,11 @@ use ledgerline_protocol::{
 
 use crate::admit::Scheduler;
 use crate::agree::{Agreement, equivocation};
-use crate::context::{Context, Finding, Screen, Screened};
+use crate::context::{Context, Finding, Screen, Screened, Spare};
 use crate::epoch::{self, Epochs};
 use crate::io::{Done, Effects, Event, Events, Job, Store, StoreError, WalRecord};
 use crate::lifecycle::{Freezer, Lifecycle, Revival};
-use crate::read::{Disclosure, Prefetcher, Reads};
+use crate::read::{Disclosure, Reads};
 use crate::resolve::{self, Resolver};
 use crate::state::DiskUse;
 use crate::sync::Syncer;
@@ -32,7 +32,6 @@ pub type Laps = Box<dyn FnMut(&'static str) + Send>;
 /// One replica of one shard. See the [crate] for how to drive it.
 pub struct Replica<S> {
     inbox: Vec<(Address, Message)>,
-    prefetcher: Prefetcher,
     messages: Scheduler<(Address, Message)>,
     /// The versions of the charter that admitted the members, and the replicas, whose messages wait there.
     admitted_by: [u32; 2],
@@ -67,7 +66,6 @@ impl<S: Store> Replica<S> {
     fn new(cx: Context<S>, seed: u64) -> Replica<S> {
         Replica {
             inbox: Vec::new(),
-            prefetcher: Prefetcher::default(),
             messages: Scheduler::default(),
             admitted_by: [0; 2],
             last_tick_ended: Duration::ZERO,
@@ -118,6 +116,11 @@ impl<S: Store> Replica<S> {
         self.cx.policy.delays.intake = delay;
     }
 
+    /// Says which reads are worth a [`Job`], from now on.
+    pub fn spare(&mut self, spare: Spare) {
+        self.cx.readers.spare = spare;
+    }
+
     /// Does all that is due. After an error the replica must not be used again.
     pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
         lap(&mut self.laps, "driver");
@@ -128,6 +131,7 @@ impl<S: Store> Replica<S> {
         let began = self.cx.meter.read_stopwatch();
         self.messages.make_up_for(began.saturating_sub(self.last_tick_ended));
         self.cx.policy.delays.note_senders(self.inbox.iter().map(|(from, _)| *from), self.cx.now);
+        self.cx.collect_errands();
         self.handle_inbox();
         self.cx.screened = Screened::default();
         self.freezer.spread(&mut self.cx);
@@ -144,6 +148,7 @@ impl<S: Store> Replica<S> {
             self.settle();
         }
         self.reads.answer_released(&mut self.cx, &mut self.table);
+        self.cx.deal_errands();
         lap(&mut self.laps, "late reads");
         self.agreement.flush(&mut self.cx, &mut self.table);
         self.guard_statements();
@@ -283,7 +288,7 @@ impl<S: Store> Replica<S> {
     pub fn next_wake(&self) -> Timestamp {
         let wake = self.cx.wake().min(self.resolver.finishers_wake()).min(self.cx.timers.next());
         let wake = wake.min(self.cx.policy.backlogs_wake(self.cx.now, self.cx.clock));
-        let is_busy = !self.inbox.is_empty() || self.prefetcher.is_holding();
+        let is_busy = !self.inbox.is_empty() || self.cx.readers.has_reports();
         if is_busy || has_work(&self.cx, &self.table) { self.cx.now } else { wake }
     }
 

@@ -41,9 +41,10 @@ impl<S: Store> Recovery<S> {
         self.0.cx.levels = levels;
     }
 
-    /// Sizes the room for transactions by the machine's memory. Without this it is the least.
+    /// Sizes the room for transactions, and the cache of rows, by the machine's memory. Without this they are the least.
     pub fn size_for(&mut self, memory_bytes: usize) {
         self.0.cx.policy.size_for(memory_bytes);
+        self.0.cx.ledger.sealed_rows().size_for(memory_bytes);
     }
 
     /// Sets how much its transactions may take in memory before old ones are moved to the store.

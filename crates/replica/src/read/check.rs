@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use ledgerline_protocol::{
-    Address, Check, Finding, Key, MemberId, Pause, Phase, Query, Refusal, Reply, Scan, Stamp,
-    Subject, Tag, Target, Timestamp, Version,
+    Address, Check, Epoch, Finding, Key, MemberId, Owned, Party, Pause, Phase, Query, Refusal,
+    Reply, Scan, Stamp, Subject, Tag, Target, Timestamp, Version,
 };
+use slab::Slab;
 
 use super::serve::{ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right, refuse_scan};
 use crate::admit::{SHIFTS_WAITED, Scheduler, Taken};
-use crate::context::Context;
+use crate::context::{Asker, Context, Errand, MOST_ERRANDS, Report, Words};
 use crate::io::Event;
 use crate::safety::read_rules::{self, Sight};
 use crate::safety::vote_rules::Lock;
-use crate::state::{CutShort, Found, Reach};
+use crate::state::{Believed, Claim, Claims, CutShort, Found, Reach};
 use crate::table::{Entry, Table};
 
 pub(crate) struct CheckRequest {
@@ -23,6 +24,12 @@ pub(crate) struct CheckRequest {
     pub tag: Tag,
     pub round: u8,
     pub check: Arc<Check>,
+}
+
+impl CheckRequest {
+    fn refuse(&self, cx: &mut Context, refusal: Refusal) {
+        cx.effects.reply(self.from, Reply::Refused { subject: Subject::Tag(self.tag), refusal });
+    }
 }
 
 /// A check for which the adds to its counters are paused, or are going to be.
@@ -39,7 +46,8 @@ struct Waiting {
 type Name = (Pause, Address, Tag);
 
 enum Job {
-    New(CheckRequest),
+    /// With what readers have said of it, and how often they were sent.
+    New(CheckRequest, Words, u8),
     /// One that is waiting for adds is examined in every tick.
     Again(Name),
     /// Its pause ended at this time.
@@ -51,6 +59,8 @@ pub(super) struct Checks {
     arrived: Vec<CheckRequest>,
     scheduler: Scheduler<Job>,
     waiting: BTreeMap<Name, Waiting>,
+    /// Those that are waiting for a reader, each with the number of its errand.
+    fetching: Slab<(CheckRequest, u8)>,
 }
 
 impl Checks {
@@ -60,8 +70,10 @@ impl Checks {
 
     pub fn answer(&mut self, cx: &mut Context, table: &mut Table, told: &mut Disclosures) {
         self.scheduler.retain(SHIFTS_WAITED, |_| true);
-        let mut jobs =
-            Vec::from_iter(self.arrived.drain(..).map(|it| (it.from.party(), Job::New(it))));
+        let mut jobs = self.take_reports(cx);
+        jobs.extend(
+            self.arrived.drain(..).map(|it| (it.from.party(), Job::New(it, Words::default(), 0))),
+        );
         let over = self.waiting.iter().filter(|(_, waiting)| waiting.until <= cx.clock);
         for name in Vec::from_iter(over.map(|(name, _)| *name)) {
             let pending = self.take(cx, name).filter(|it| !it.is_cleared);
@@ -77,15 +89,19 @@ impl Checks {
                 jobs.push((from.party(), Job::Again(*name)));
             }
         }
-        let mut jobs = jobs.into_iter();
+        let (mut jobs, unaided) = (jobs.into_iter(), (&Words::default(), MOST_ERRANDS));
         while let Some(job) = cx.next_job(&mut self.scheduler, &mut jobs) {
             match job {
-                Job::New(request) => self.examine(cx, table, told, request, None),
-                Job::Last(request, until) => self.examine(cx, table, told, request, Some(until)),
+                Job::New(request, words, errands) => {
+                    self.examine(cx, table, told, request, (&words, errands), None)
+                }
+                Job::Last(request, until) => {
+                    self.examine(cx, table, told, request, unaided, Some(until))
+                }
                 Job::Again(name) if self.waiting.get(&name).is_some_and(|it| it.is_scheduled) => {
                     let Waiting { request, until, .. } =
                         self.take(cx, name).expect("it is waiting");
-                    self.examine(cx, table, told, request, Some(until));
+                    self.examine(cx, table, told, request, unaided, Some(until));
                 }
                 Job::Again(_) => {}
             }
@@ -95,6 +111,43 @@ impl Checks {
         });
         if let Some(next) = changes.min() {
             cx.wake_by(cx.now + next.since(cx.clock));
+        }
+    }
+
+    fn take_reports(&mut self, cx: &mut Context) -> Vec<(Party, Job)> {
+        let checks = |asker| if let Asker::Check(number) = asker { Some(number) } else { None };
+        let mut jobs = Vec::new();
+        for (number, report) in cx.readers.take_reports(checks) {
+            let (request, errands) = self.fetching.remove(number);
+            let refusal = match report {
+                Report::Words(words) => {
+                    jobs.push((request.from.party(), Job::New(request, words, errands)));
+                    continue;
+                }
+                Report::Refused(refusal) => refusal,
+                _ => refuse_scan(cx, request.from),
+            };
+            request.refuse(cx, refusal);
+        }
+        jobs
+    }
+
+    /// Has a check wait for its `errand`, which is its first or a later one.
+    fn fetch(
+        &mut self,
+        cx: &mut Context,
+        member: MemberId,
+        request: CheckRequest,
+        (mut errand, number): (Errand, u8),
+    ) {
+        errand.weight += request.check.key_count();
+        cx.spend_work(
+            request.from.party(),
+            cx.ledger.locks().take_work_bytes() + cx.ledger.take_work_bytes(),
+        );
+        match cx.send_errand(member, Asker::Check(self.fetching.vacant_key()), errand) {
+            Ok(()) => _ = self.fetching.insert((request, number)),
+            Err(refusal) => request.refuse(cx, refusal),
         }
     }
 
@@ -111,23 +164,36 @@ impl Checks {
         table: &mut Table,
         told: &mut Disclosures,
         request: CheckRequest,
+        (words, errands): (&Words, u8),
         waits_until: Option<Timestamp>,
     ) {
         let CheckRequest { from, tag, round, ref check } = request;
         let pause = Pause::next(cx.charter.timing(), check.at);
         self.take(cx, (pause, from, tag));
-        let inspected = admit(cx, from, check).and_then(|member| match Inspection::of(cx, check) {
-            Ok(Inspection { finding, newest, awaited, .. }) => {
-                Ok((member, finding, newest, awaited))
-            }
-            Err(CutShort) => Err(refuse_scan(cx, from)),
-        });
-        let (member, mut finding, newest, mut awaited) = match inspected {
-            Ok(inspected) => inspected,
-            Err(refusal) => {
-                let subject = Subject::Tag(tag);
-                return cx.effects.reply(from, Reply::Refused { subject, refusal });
-            }
+        // What a reader has found for it is paid for, and is not thrown away for want of budget.
+        let member = match admit(cx, from, check, words.keys.is_none()) {
+            Ok(member) => member,
+            Err(refusal) => return request.refuse(cx, refusal),
+        };
+        // A reader whose time is before a split has not asked the child.
+        let epoch = cx.charter.epoch_of(check.at);
+        if cx.ledger.locks().crowd(&check.scans, cx.reach(check.scans.len())) {
+            let refusal = refuse_scan(cx, from);
+            return request.refuse(cx, refusal);
+        }
+        let believed = cx.believe(words, (time_of(check), epoch), &**check);
+        // A pause is short, and counters that need one are in the cache.
+        if errands < MOST_ERRANDS
+            && check.counters.is_empty()
+            && let Some(errand) = cx.errand_for(check, epoch, believed)
+        {
+            return self.fetch(cx, member, request, (errand, errands + 1));
+        }
+        let Ok(Inspection { mut finding, newest, mut awaited, .. }) =
+            Inspection::of(cx, check, epoch, believed)
+        else {
+            let refusal = refuse_scan(cx, from);
+            return request.refuse(cx, refusal);
         };
         // Its pause would refuse such an add as surely as its marks.
         let has_begun = !check.counters.is_empty() && check.at <= cx.clock;
@@ -171,6 +237,11 @@ impl Checks {
     }
 }
 
+/// A sealed check is about this moment.
+fn time_of(check: &Check) -> Option<Timestamp> {
+    (!check.is_sealed).then_some(check.at)
+}
+
 fn clear(cx: &mut Context, check: &Check) {
     cx.events.note(Event::ReaderCleared);
     if check.is_sealed {
@@ -195,7 +266,12 @@ fn is_reserved(cx: &mut Context, reader: MemberId, check: &Check) -> bool {
 }
 
 /// A finding tells of the data, so it takes the right to read all of it.
-fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<MemberId, Refusal> {
+fn admit(
+    cx: &mut Context,
+    from: Address,
+    check: &Check,
+    needs_budget: bool,
+) -> Result<MemberId, Refusal> {
     let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
     if cx.phase() != Phase::Serving {
         return Err(Refusal::NotReady);
@@ -204,7 +280,9 @@ fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<MemberId, Ref
     if !check.is_small() || HashSet::from_iter(check.keys()).len() < check.key_count() {
         return Err(Refusal::Invalid);
     }
-    cx.require_work_budget(from)?;
+    if needs_budget {
+        cx.require_work_budget(from)?;
+    }
     cx.spend_work(from.party(), ANSWER_WORK_BYTES * (1 + check.key_count()));
     let is_counter = |key| cx.charter.locate(key).is_ok_and(|it| it.kind().is_counter());
     if !check.counters.iter().all(|key| !check.is_sealed && is_counter(key)) {
@@ -221,6 +299,10 @@ fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<MemberId, Ref
     Ok(member)
 }
 
+fn sight_of(read: Version) -> Sight {
+    if let Version::Written(stamp) = read { Sight::Record(stamp) } else { Sight::Everything }
+}
+
 struct Inspection<'a> {
     cx: &'a Context,
     at: Timestamp,
@@ -233,11 +315,13 @@ struct Inspection<'a> {
 }
 
 impl<'a> Inspection<'a> {
-    fn of(cx: &'a Context, check: &'a Check) -> Result<Inspection<'a>, CutShort> {
+    fn of(
+        cx: &'a Context,
+        check: &'a Check,
+        epoch: Epoch,
+        believed: Believed<'a>,
+    ) -> Result<Inspection<'a>, CutShort> {
         let reach = cx.reach(check.scans.len());
-        if cx.ledger.locks().crowd(&check.scans, reach) {
-            return Err(CutShort);
-        }
         let settled = cx.closed().max(cx.sealed()).max(cx.ledger.metadata().frontier);
         let (at, unsealed_from) = (check.at, cx.charter.end_of(settled));
         let (finding, newest) = match at {
@@ -248,24 +332,19 @@ impl<'a> Inspection<'a> {
         };
         let mut inspection =
             Inspection { cx, at, unsealed_from, finding, newest, awaited: Vec::new() };
-        let reads = check.reads.iter().map(|(key, version)| (key, Some(*version)));
-        let keys = reads.chain(check.counters.iter().map(|key| (key, None)));
-        cx.ledger.look_at_each(keys, reach, |key, seen| match seen {
-            Some(version) => inspection.key(key, version),
-            None => inspection.weigh_writes(key, Sight::Open),
+        check.reads.iter().for_each(|(key, read)| inspection.weigh_writes(key, sight_of(*read)));
+        let claims = believed.rest(check.claims());
+        cx.ledger.look_at_each(claims.clone().map(|it| (it.key, it)), reach, |_, claim| {
+            inspection.key(claim)
         })?;
+        check.counters.iter().for_each(|key| inspection.weigh_writes(key, Sight::Open));
         let mut ranges = Vec::new();
-        for scan in &check.scans {
-            ranges.extend(inspection.range(scan, reach)?);
+        for scan in check.scans.iter().enumerate() {
+            ranges.extend(inspection.range(believed, scan, cx.owned(Some(epoch)), reach)?);
         }
         // We may be the only honest one of its 4 that voted for a write, and have lost that row.
         if inspection.finding == Finding::Clear
-            && !cx.may_vouch(
-                (!check.is_sealed).then_some(check.at),
-                check.keys(),
-                &ranges,
-                reach,
-            )?
+            && !cx.may_vouch(time_of(check), claims.map(|claim| claim.key), &ranges, reach)?
         {
             inspection.note(Finding::Stale);
         }
@@ -287,31 +366,27 @@ impl<'a> Inspection<'a> {
         }
     }
 
-    fn key(&mut self, key: &Key, version: Version) {
-        let sight = match version {
-            Version::Written(stamp) => Sight::Record(stamp),
-            _ => Sight::Everything,
-        };
-        self.weigh_writes(key, sight);
-        if self.finding == Finding::Clear {
-            self.note(read_rules::compare(
-                version,
-                self.cx.ledger.version(key),
-                self.unsealed_from,
-            ));
+    fn key(&mut self, claim: Claim) {
+        if let (Some(read), Finding::Clear) = (claim.read, self.finding) {
+            let ours = self.cx.ledger.version(claim.key);
+            self.note(read_rules::compare(read, ours, self.unsealed_from));
         }
     }
 
-    fn range(&mut self, scan: &'a Scan, reach: Reach) -> Result<Option<Found<'a>>, CutShort> {
+    fn range(
+        &mut self,
+        believed: Believed<'a>,
+        (place, scan): (usize, &'a Scan),
+        owned: Owned<'a>,
+        reach: Reach,
+    ) -> Result<Option<Found<'a>>, CutShort> {
         let ledger = &self.cx.ledger;
         let written = ledger.locks().written_in(&scan.range);
         written.for_each(|key| self.weigh_writes(key, Sight::Everything));
         if self.finding != Finding::Clear {
             return Ok(None);
         }
-        // A reader whose time is before a split has not asked the child.
-        let owned = self.cx.owned(Some(self.cx.charter.epoch_of(self.at)));
-        let found = ledger.confirm(scan, owned, reach)?;
+        let found = ledger.confirm(believed, (place, scan), owned, reach)?;
         if found.is_none() {
             self.note(Finding::Stale);
         }

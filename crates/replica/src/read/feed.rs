@@ -5,14 +5,17 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Address, Change, Entry, Epoch, FeedPage, FeedQuery, Key, Kind, Place, Refusal, limits,
+    Change, Charter, Epoch, FeedPage, FeedQuery, Key, Kind, MemberId, Place, Refusal, ShardId,
+    Timestamp, limits,
 };
 
 use crate::context::Context;
-use crate::io::Event;
-use crate::state::{page_format, schema};
+use crate::io::Snapshot;
+use crate::state::schema::{self, Stored};
+use crate::state::{Bill, KEY_WORK_BYTES, page_format};
 
 /// A page ends with the epoch that takes its span to this weight. An empty epoch weighs little, so
 /// idle stretches pass quickly. Any other weighs as many transactions as its seal counts, but no
@@ -56,48 +59,59 @@ impl Span {
     }
 }
 
-pub(super) fn feed_page(
-    cx: &mut Context,
-    from: Address,
-    query: &FeedQuery,
-) -> Result<FeedPage, Refusal> {
-    let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
-    let charter = cx.charter.at(cx.now);
-    let scope = charter.scope(query.prefix.as_str()).map_err(Refusal::Denied)?;
-    if !(Epoch(1)..=query.through).contains(&query.from.epoch) {
-        return Err(Refusal::Invalid);
-    }
-    if query.through > cx.ledger.applied() {
-        return Err(Refusal::NotReady);
-    }
-    if query.from.epoch < cx.ledger.metadata().oldest {
-        return Err(Refusal::NotKept);
-    }
-    let member = charter.member(member);
-    let most_bytes = cx.meter.cap_bytes().unwrap_or(usize::MAX);
-    let owned = cx.owned(Some(query.through));
-    let span = span(cx, query, most_bytes, |key| scope.shows(key, member) && owned.has(key));
-    let kind = scope.kind();
-    cx.spend_work(from.party(), span.bytes_read);
-    if span.bytes_read > most_bytes {
-        return Err(Refusal::Throttled);
-    }
-    if span.last < query.from.epoch {
-        return Err(Refusal::NotKept);
-    }
-    cx.events.note(Event::FeedPage);
-    fill(cx, span, kind)
+/// All that it takes to cut one page, on any thread.
+pub(super) struct FeedRead {
+    query: FeedQuery,
+    member: MemberId,
+    shard: ShardId,
+    /// The whole chain, and the time whose version governs.
+    charter: (Arc<Charter>, Timestamp),
+    store: Arc<dyn Snapshot>,
 }
 
-/// It is not whole if it has read over `most_bytes`.
-fn span(cx: &Context, query: &FeedQuery, most_bytes: usize, shows: impl Fn(&str) -> bool) -> Span {
+impl FeedRead {
+    pub fn new(cx: &Context, member: MemberId, query: &FeedQuery) -> Result<FeedRead, Refusal> {
+        if !(Epoch(1)..=query.through).contains(&query.from.epoch) {
+            return Err(Refusal::Invalid);
+        }
+        if query.through > cx.ledger.applied() {
+            return Err(Refusal::NotReady);
+        }
+        if query.from.epoch < cx.ledger.metadata().oldest {
+            return Err(Refusal::NotKept);
+        }
+        let (charter, store) = ((cx.charter.clone(), cx.now), cx.ledger.store().snapshot(None));
+        Ok(FeedRead { query: query.clone(), member, shard: cx.me.shard, charter, store })
+    }
+
+    pub fn run(&self, bill: &Bill) -> Result<FeedPage, Refusal> {
+        let (query, (chain, now)) = (&self.query, &self.charter);
+        let charter = chain.at(*now);
+        let scope = charter.scope(query.prefix.as_str()).map_err(Refusal::Denied)?;
+        let (member, owned) =
+            (charter.member(self.member), chain.owned_in(query.through, self.shard));
+        let span = span(self, bill, |key| scope.shows(key, member) && owned.has(key));
+        bill.add(span.bytes_read);
+        if span.bytes_read > bill.most_bytes() {
+            return Err(Refusal::Throttled);
+        }
+        if span.last < query.from.epoch {
+            return Err(Refusal::NotKept);
+        }
+        fill(&*self.store, span, scope.kind(), bill)
+    }
+}
+
+/// It is not whole if it has read more than the `bill` allows.
+fn span(read: &FeedRead, bill: &Bill, shows: impl Fn(&str) -> bool) -> Span {
+    let FeedRead { query, store, .. } = read;
     let (changed, last) = (BTreeSet::new(), query.from.epoch - 1);
     let mut span = Span { changed, last, weight: 0, bytes_read: 0 };
     let (from, before) =
         (schema::history(query.from.epoch, 0), schema::history(query.through + 1, 0));
-    cx.ledger.store().scan(None, &from, &before, &mut |row, value| {
+    store.scan(&from, &before, &mut |row, value| {
         span.bytes_read += value.len();
-        if span.bytes_read > most_bytes {
+        if span.bytes_read > bill.most_bytes() {
             return ControlFlow::Break(());
         }
         if let Some(seal) = page_format::seal_in(row, value) {
@@ -114,7 +128,7 @@ fn span(cx: &Context, query: &FeedQuery, most_bytes: usize, shows: impl Fn(&str)
             }
         });
         if is_whole.is_none() {
-            cx.ledger.condemn("a row of history does not decode");
+            bill.note_damage();
         }
         ControlFlow::Continue(())
     });
@@ -122,16 +136,21 @@ fn span(cx: &Context, query: &FeedQuery, most_bytes: usize, shows: impl Fn(&str)
 }
 
 /// A write-once record is the same at every later seal, so the newest state supplies it.
-fn fill(cx: &Context, span: Span, kind: Kind) -> Result<FeedPage, Refusal> {
+fn fill(store: &dyn Snapshot, span: Span, kind: Kind, bill: &Bill) -> Result<FeedPage, Refusal> {
     let (mut changes, mut bytes, mut is_cut) = (Vec::new(), 0, span.is_full());
     for (epoch, key) in span.changed {
         if bytes > limits::SCAN_BYTES {
             is_cut = true;
             break;
         }
-        let record = match (kind == Kind::WriteOnce).then(|| cx.ledger.entry(None, &key)) {
+        let stored = || {
+            let row = store.get(&schema::keyed(schema::DATA, key.as_str()))?;
+            bill.add(KEY_WORK_BYTES + row.len());
+            bill.parse(&row)
+        };
+        let record = match (kind == Kind::WriteOnce).then(stored) {
             None => None,
-            Some(Entry::Record { stamp, value }) => Some((stamp, value)),
+            Some(Some(Stored::Record { stamp, value })) => Some((stamp, value)),
             // Only damage can have lost it, and the scrub will repair that.
             Some(_) => return Err(Refusal::NotReady),
         };

@@ -1,19 +1,20 @@
 //! Answering a read, at once or when the write that it would miss has been decided.
 
 use ledgerline_protocol::{
-    Address, Answer, Key, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Subject, Tag,
+    Address, Answer, Epoch, Key, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Subject, Tag,
     Target, Timestamp, Violation,
 };
+use slab::Slab;
 
 use super::check::{CheckRequest, Checks};
-use super::feed::feed_page;
+use super::errands::{errand_for, look_up};
 use super::line::Lines;
 use super::table_pages::TablePages;
 use crate::admit::{SHIFTS_WAITED, Scheduler};
-use crate::context::Context;
+use crate::context::{Asker, Built, Context, MOST_ERRANDS, Report};
 use crate::io::Event;
 use crate::safety::vote_rules::Lock;
-use crate::state::CutShort;
+use crate::state::{Believed, Claim};
 use crate::table::Table;
 
 /// What it costs to answer at all, in bytes of reading.
@@ -25,12 +26,47 @@ pub(super) struct Read {
     pub tag: Tag,
     pub query: Query,
     full: bool,
+    /// How often a reader has been sent for it.
+    errands: u8,
+}
+
+/// What is wanted of an answer.
+#[derive(Clone, Copy)]
+pub(super) struct Wanted {
+    full: bool,
+    is_logged: bool,
+}
+
+/// Advice need not match another replica's, so it is sent to one who wants only a digest too.
+fn is_sent(full: bool, answer: &Answer) -> bool {
+    full || matches!(answer, Answer::Unfinished { .. })
+}
+
+fn keys_in(answer: &Answer) -> Vec<Key> {
+    match answer {
+        Answer::Entry(_) => Vec::new(),
+        Answer::Rows { rows, .. } => rows.iter().map(|row| row.key.clone()).collect(),
+        Answer::Changes(page) => page.changes.iter().map(|it| it.key.clone()).collect(),
+        Answer::Table(page) => page.rows.iter().map(|row| row.key.clone()).collect(),
+        Answer::Unfinished { through } => vec![through.clone()],
+    }
 }
 
 impl Read {
-    /// Whether its answer is sent, and not only the digest. Advice need not match another replica's.
+    /// Whether its answer is sent, and not only the digest.
     pub fn is_sent(&self, answer: &Answer) -> bool {
-        self.full || matches!(answer, Answer::Unfinished { .. })
+        is_sent(self.full, answer)
+    }
+}
+
+impl Wanted {
+    pub fn build(self, answer: Answer) -> Built {
+        let keys = if self.is_logged { keys_in(&answer) } else { Vec::new() };
+        Built {
+            digest: answer.digest(),
+            answer: is_sent(self.full, &answer).then_some(answer),
+            keys,
+        }
     }
 }
 
@@ -52,18 +88,11 @@ pub(super) struct Disclosures(Option<Vec<Disclosure>>);
 impl Disclosures {
     pub fn note_answer(&mut self, read: &Read, answer: &Answer) {
         let Address::Member { member, .. } = read.from else { return };
-        let keys = || match answer {
-            Answer::Entry(_) => Vec::new(),
-            Answer::Rows { rows, .. } => rows.iter().map(|row| row.key.clone()).collect(),
-            Answer::Changes(page) => page.changes.iter().map(|it| it.key.clone()).collect(),
-            Answer::Table(page) => page.rows.iter().map(|row| row.key.clone()).collect(),
-            Answer::Unfinished { through } => vec![through.clone()],
-        };
         self.note(|| Disclosure {
             member,
             query: read.query.clone(),
             full: read.is_sent(answer),
-            keys: keys(),
+            keys: keys_in(answer),
         });
     }
 
@@ -79,6 +108,8 @@ pub(crate) struct Reads {
     lines: Lines,
     /// One outcome can release any number of reads.
     scheduler: Scheduler<Read>,
+    /// Those that are waiting for a reader.
+    fetching: Slab<Read>,
     checks: Checks,
     table_pages: TablePages,
     disclosures: Disclosures,
@@ -124,10 +155,11 @@ pub(super) fn refuse_scan(cx: &mut Context, from: Address) -> Refusal {
 }
 
 /// Whether the answer will also do as the clearance of a check whose time is sealed.
-fn is_quiet(cx: &Context, query: &Query) -> bool {
+fn is_quiet(cx: &Context, query: &Query, believed: Believed) -> bool {
     let (Target::Key(key), None) = (&query.target, query.at) else { return false };
+    let keys = believed.rest([Claim { key, read: None, item: None }].into_iter()).map(|it| it.key);
     cx.ledger.locks().changes(key).all(|(_, lock)| lock != Lock::Prepared)
-        && cx.may_vouch(None, [key].into_iter(), &[], cx.reach(0)).unwrap_or(false)
+        && cx.may_vouch(None, keys, &[], cx.reach(0)).unwrap_or(false)
 }
 
 impl Reads {
@@ -148,7 +180,7 @@ impl Reads {
         let is_scan = matches!(query.target, Target::Range { .. });
         cx.events.note(if is_scan { Event::ScanAsked } else { Event::ReadAsked });
         check_right(cx, member, &query)?;
-        let read = Read { from, tag, query, full };
+        let read = Read { from, tag, query, full, errands: 0 };
         if let Target::Table(query) = &read.query.target {
             let query = (**query).clone();
             return self.table_pages.on_read(cx, &mut self.disclosures, read, query);
@@ -156,7 +188,7 @@ impl Reads {
         let waits = self.lines.join(cx, table, member, &read);
         cx.spend_work(from.party(), cx.ledger.locks().take_work_bytes());
         if !waits {
-            return self.answer(cx, &read);
+            return self.answer(cx, read);
         }
         cx.events.note(Event::ReadParked);
         cx.effects.reply(from, Reply::Parked { tag });
@@ -176,78 +208,112 @@ impl Reads {
     }
 
     pub fn answer_released(&mut self, cx: &mut Context, table: &mut Table) {
+        let reads = |asker| if let Asker::Read(number) = asker { Some(number) } else { None };
+        for (number, report) in cx.readers.take_reports(reads) {
+            let read = self.fetching.remove(number);
+            self.answer_late(cx, read, Some(report));
+        }
         self.scheduler.retain(SHIFTS_WAITED, |_| true);
         let mut due = self.lines.advance(cx, table).into_iter().map(|it| (it.from.party(), it));
         while let Some(read) = cx.next_job(&mut self.scheduler, &mut due) {
-            self.answer_late(cx, &read);
+            self.answer_late(cx, read, None);
         }
         self.table_pages.step(cx, &mut self.disclosures);
     }
 
-    fn answer_late(&mut self, cx: &mut Context, read: &Read) {
-        let Read { from: from @ Address::Member { member, .. }, tag, .. } = *read else { return };
+    fn answer_late(&mut self, cx: &mut Context, read: Read, report: Option<Report>) {
+        let Read { from: from @ Address::Member { member, .. }, tag, .. } = read else { return };
         // The charter may have changed while it waited.
         let allowed = check_right(cx, member, &read.query);
-        if let Err(refusal) = allowed.and_then(|()| self.answer(cx, read)) {
+        let answered = allowed.and_then(|()| match report {
+            Some(report) => self.answer_from(cx, read, report),
+            None => self.answer(cx, read),
+        });
+        if let Err(refusal) = answered {
             cx.effects.reply(from, Reply::Refused { subject: Subject::Tag(tag), refusal });
         }
     }
 
-    fn answer(&mut self, cx: &mut Context, read: &Read) -> Result<(), Refusal> {
-        let Query { ref target, at } = read.query;
-        if cx.phase() != Phase::Serving {
-            return Err(Refusal::NotReady);
+    fn wanted(&self, read: &Read) -> Wanted {
+        Wanted { full: read.full, is_logged: self.disclosures.0.is_some() }
+    }
+
+    /// Answers a read, or has it wait for a reader.
+    fn answer(&mut self, cx: &mut Context, mut read: Read) -> Result<(), Refusal> {
+        let Address::Member { member, .. } = read.from else { return Err(Refusal::Invalid) };
+        require_state(cx, read.query.at)?;
+        if read.errands == 0 {
+            cx.require_work_budget(read.from)?;
         }
-        let inherited = at.and_then(|epoch| cx.ledger.inherited(epoch, cx.charter.end_of(epoch)));
-        if let Some(epoch) = at.filter(|it| !cx.ledger.has_snapshot(*it) && inherited.is_none()) {
-            return Err(if epoch > cx.ledger.applied() {
-                Refusal::NotReady
-            } else {
-                Refusal::NotKept
-            });
+        let wanted = self.wanted(&read);
+        if read.errands < MOST_ERRANDS
+            && let Some(errand) = errand_for(cx, member, &read, wanted)?
+        {
+            charge(cx, &read, 0);
+            cx.send_errand(member, Asker::Read(self.fetching.vacant_key()), errand)?;
+            read.errands += 1;
+            self.fetching.insert(read);
+            return Ok(());
         }
-        cx.require_work_budget(read.from)?;
-        let unsealed = match target {
-            Target::Counter { key, at: time } => Some((key, *time)),
-            Target::Key(key) | Target::Turn { key, .. } => Some((key, Timestamp::NEVER)),
-            Target::Range { .. } | Target::Changes(_) | Target::Table(_) => None,
-        };
-        if let Some((key, time)) = unsealed.filter(|_| at.is_none()) {
-            cx.ledger
-                .add_up(key, time, cx.reach(0))
-                .map_err(|CutShort| refuse_scan(cx, read.from))?;
-        }
-        let answer = match target {
-            Target::Counter { key, at: time } if at.is_none() => {
-                Answer::Entry(cx.ledger.counter_at(key, *time))
-            }
-            Target::Key(key) | Target::Counter { key, .. } | Target::Turn { key, .. } => {
-                Answer::Entry(match inherited {
-                    Some(snapshot) => cx.ledger.inherited_entry(snapshot, key),
-                    None => cx.ledger.entry(at, key),
-                })
-            }
-            Target::Range { range, limit } => {
-                let (limit, reach) = (*limit as usize, cx.reach(1));
-                let range = (&**range, cx.owned(at));
-                let scanned = match inherited {
-                    Some(snapshot) => cx.ledger.scan_inherited(snapshot, range, limit, reach),
-                    None => cx.ledger.scan(at, range, limit, reach),
-                };
-                scanned.map_err(|CutShort| refuse_scan(cx, read.from))?
-            }
-            Target::Changes(query) => Answer::Changes(Box::new(feed_page(cx, read.from, query)?)),
-            Target::Table(_) => unreachable!("a page of a table is searched for in the background"),
-        };
-        let quiet = is_quiet(cx, &read.query)
-            .then(|| Quiet { sealed: cx.ledger.applied(), viewpoint: cx.viewpoint() });
-        let work_bytes =
-            ANSWER_WORK_BYTES + cx.ledger.take_work_bytes() + cx.ledger.locks().take_work_bytes();
-        cx.spend_work(read.from.party(), work_bytes);
-        self.disclosures.note_answer(read, &answer);
-        let (tag, digest) = (read.tag, answer.digest());
-        let answer = read.is_sent(&answer).then_some(answer);
-        cx.effects.reply(read.from, Reply::Answer { tag, digest, answer, quiet });
+        let built = wanted.build(look_up(cx, member, &read)?);
+        self.send(cx, read, built, Believed::default());
         Ok(())
+    }
+
+    /// A page is as it was when the reader was sent. A row is sent only if it is still the newest.
+    fn answer_from(&mut self, cx: &mut Context, read: Read, report: Report) -> Result<(), Refusal> {
+        require_state(cx, None)?;
+        match (report, &read.query.target) {
+            (Report::Answer(built), target) => {
+                if let Target::Changes(_) = target {
+                    cx.events.note(Event::FeedPage);
+                }
+                self.send(cx, read, built, Believed::default());
+            }
+            (Report::Row(entry, word), Target::Key(key) | Target::Turn { key, .. }) => {
+                let claim = [Claim { key, read: Some(entry.version()), item: None }].into_iter();
+                let believed = cx.believe_keys(Some(word), None, claim.clone());
+                if believed.rest(claim).next().is_some() {
+                    return self.answer(cx, read);
+                }
+                let built = self.wanted(&read).build(Answer::Entry(entry));
+                self.send(cx, read, built, believed);
+            }
+            (Report::Row(..) | Report::Words(_), _) => return self.answer(cx, read),
+            (Report::CutShort, _) => return Err(refuse_scan(cx, read.from)),
+            (Report::Refused(refusal), _) => return Err(refusal),
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, cx: &mut Context, read: Read, built: Built, believed: Believed) {
+        let quiet = is_quiet(cx, &read.query, believed)
+            .then(|| Quiet { sealed: cx.ledger.applied(), viewpoint: cx.viewpoint() });
+        charge(cx, &read, ANSWER_WORK_BYTES);
+        let (Read { from, tag, query, .. }, Built { digest, answer, keys }) = (read, built);
+        if let Address::Member { member, .. } = from {
+            self.disclosures.note(|| Disclosure { member, query, full: answer.is_some(), keys });
+        }
+        cx.effects.reply(from, Reply::Answer { tag, digest, answer, quiet });
+    }
+}
+
+/// For all that the ledger has read since the last charge, and so many bytes `more`.
+fn charge(cx: &mut Context, read: &Read, more: usize) {
+    let work_bytes = cx.ledger.take_work_bytes() + cx.ledger.locks().take_work_bytes();
+    cx.spend_work(read.from.party(), work_bytes + more);
+}
+
+/// Whether we can answer for the snapshot `at` an epoch, or for the present.
+fn require_state(cx: &Context, at: Option<Epoch>) -> Result<(), Refusal> {
+    let is_kept = |epoch| {
+        cx.ledger.has_snapshot(epoch)
+            || cx.ledger.inherited(epoch, cx.charter.end_of(epoch)).is_some()
+    };
+    match at {
+        _ if cx.phase() != Phase::Serving => Err(Refusal::NotReady),
+        Some(epoch) if !is_kept(epoch) && epoch > cx.ledger.applied() => Err(Refusal::NotReady),
+        Some(epoch) if !is_kept(epoch) => Err(Refusal::NotKept),
+        _ => Ok(()),
     }
 }

@@ -295,7 +295,7 @@ fn keep_place_if_cut_short(cx: &mut Context, entry: &Entry) {
     let has_waited = cx.policy.may_have_waited(&pending.usage, cx.now) && cx.is_past_grace(header);
     let was_outvoted = entry.verdict_says() == Some(Decision::Abort);
     if had_place && (was_outvoted || has_waited) {
-        vote::keep_place(cx, header, part);
+        vote::keep_place(cx, header, part, Default::default());
         cx.charge_for_checking();
     }
 }

@@ -1,14 +1,13 @@
-//! All that memory has about keys, under one hash table.
+//! The locks on keys and their recent writes, under one hash table.
 //!
 //! ```text
-//!                 +--> holders       who has a lock on it, and its committed writes that are not sealed
-//!   key --> slot -+--> last_writes   the last thing that the sealed history did to it
-//!                 +--> row_cache     its row in the store
+//!   key --> slot -+--> holders       who has a lock on it, and its committed writes that are not sealed
+//!                 +--> last_writes   the last thing that the sealed history did to it
 //! ```
 //!
 //! `conflicts` has the questions that are asked of the locks.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
@@ -18,8 +17,6 @@ use ledgerline_protocol::{Epoch, Item, Key, KeyRange, Part, Stamp};
 use super::holders::{Handle, Holders, OnKey};
 use super::last_writes::LastWrites;
 use super::recent::LastWrite;
-use super::row_cache::RowCache;
-use super::schema::Need;
 use super::slots::{Position, Slot, Slots, Targets};
 use super::warm::{Warming, warm};
 use crate::safety::vote_rules::Lock;
@@ -29,11 +26,9 @@ const RUN_WORK_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct KeyTable {
-    slots: RefCell<Slots>,
+    slots: Slots,
     holders: Holders,
     last_writes: LastWrites,
-    /// Exactly what the store's data holds now, for some keys.
-    rows: RefCell<RowCache>,
     /// The locks on ranges, by their prefix.
     pub(super) ranges: BTreeMap<Key, Vec<(KeyRange, Stamp, Lock)>>,
     pub(super) work_bytes: Cell<usize>,
@@ -45,17 +40,17 @@ fn bytes(key: &Key) -> &[u8] {
 
 impl KeyTable {
     fn slot(&self, key: &[u8]) -> Slot {
-        self.slots.borrow().get(key, Targets(&self.holders, &self.last_writes, &self.rows.borrow()))
+        self.slots.get(key, Targets(&self.holders, &self.last_writes))
     }
 
     /// See [`warm`].
     pub fn warm<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
-        let (slots, rows) = (self.slots.borrow(), self.rows.borrow());
+        let slots = &self.slots;
         let hashes = Warming::from_iter(keys.into_iter().map(|key| slots.hash(bytes(key))));
         let found = Warming::from_iter(hashes.iter().filter_map(|hash| slots.guess(*hash)));
         warm(found.iter().map(|slot| {
             let last_write = self.last_writes.write_at(slot.last_write).map_or(0, LastWrite::touch);
-            last_write ^ rows.touch(slot.row) ^ slot.locks.map_or(0, |it| self.holders.touch(it))
+            last_write ^ slot.locks.map_or(0, |it| self.holders.touch(it))
         }));
     }
 
@@ -96,21 +91,20 @@ impl KeyTable {
     }
 
     fn enter(&mut self, stamp: Stamp, part: &Arc<Part>, lock: Lock) -> Handle {
-        let KeyTable { slots, holders, last_writes, rows, .. } = self;
+        let KeyTable { slots, holders, last_writes, .. } = self;
         let handle = holders.add(stamp, part, lock);
         for (Item { key, .. }, item) in part.items.iter().zip(0..) {
-            let slot =
-                slots.get_mut().entry(bytes(key), Targets(holders, last_writes, rows.get_mut()));
+            let slot = slots.entry(bytes(key), Targets(holders, last_writes));
             slot.locks = Some(holders.lock(&handle, item, slot.locks));
         }
         handle
     }
 
     fn leave(&mut self, handle: &Handle) {
-        let KeyTable { slots, holders, last_writes, rows, .. } = self;
+        let KeyTable { slots, holders, last_writes, .. } = self;
         holders.remove(handle, |holders, key, place| {
-            let targets = Targets(holders, last_writes, rows.get_mut());
-            slots.get_mut().unlock(bytes(key), place, targets);
+            let targets = Targets(holders, last_writes);
+            slots.unlock(bytes(key), place, targets);
         });
     }
 
@@ -121,37 +115,11 @@ impl KeyTable {
         keys
     }
 
-    /// Has a `look` at as much of a key's row as there is a `need` for, if that is cached, or at its absence.
-    pub(super) fn with_row<T>(
-        &self,
-        key: &Key,
-        need: Need,
-        look: impl FnOnce(Option<&[u8]>) -> T,
-    ) -> Option<T> {
-        self.rows.borrow().get(self.slot(bytes(key)).row, need).map(look)
-    }
-
-    /// Caches the whole `row` that the store has for a key, or that it has none.
-    pub(super) fn keep_row(&self, key: &[u8], row: Option<&[u8]>, need: Need) {
-        let (mut slots, mut rows) = (self.slots.borrow_mut(), self.rows.borrow_mut());
-        let slot = slots.entry(key, Targets(&self.holders, &self.last_writes, &rows));
-        slot.row = rows.push(key, row, need);
-    }
-
-    /// Costs no room, unlike keeping that the key is absent.
-    pub(super) fn forget_row(&mut self, key: &[u8]) {
-        if self.slot(key).row != Position::default() {
-            let targets = Targets(&self.holders, &self.last_writes, self.rows.get_mut());
-            self.slots.get_mut().entry(key, targets).row = Position::default();
-        }
-    }
-
-    pub(super) fn age_rows(&mut self) {
-        self.rows.get_mut().end_epoch();
-    }
-
-    pub(super) fn forget_rows(&mut self) {
-        self.rows.get_mut().clear();
+    /// Whether a key has a committed write that is not sealed, and its last that is.
+    pub(super) fn news(&self, key: &Key) -> (bool, Option<&LastWrite>) {
+        let Slot { locks, last_write, .. } = self.slot(bytes(key));
+        let has_unsealed = locks.is_some_and(|it| self.holders.at(it).writes().next().is_some());
+        (has_unsealed, self.last_writes.write_at(last_write))
     }
 
     pub(super) fn last_write(&self, key: &Key) -> Option<&LastWrite> {
@@ -160,8 +128,8 @@ impl KeyTable {
 
     /// Keeps a sealed write unless the key has a later one. A copy that begins again repeats earlier writes.
     pub(super) fn note_write(&mut self, key: &Key, write: LastWrite) {
-        let targets = Targets(&self.holders, &self.last_writes, self.rows.get_mut());
-        let slot = self.slots.get_mut().entry(bytes(key), targets);
+        let targets = Targets(&self.holders, &self.last_writes);
+        let slot = self.slots.entry(bytes(key), targets);
         if self.last_writes.write_at(slot.last_write).is_none_or(|kept| kept.is_before(&write)) {
             slot.last_write = self.last_writes.push(key.as_str(), write);
         }

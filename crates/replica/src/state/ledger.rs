@@ -3,13 +3,13 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use foldhash::HashSet;
 use ledgerline_protocol::{
-    Charter, Cover, Entry, Epoch, Item, Key, Part, Seal, Selection, ShardId, Stamp, Timestamp,
-    Version, Write, decode_stored,
+    Charter, Cover, Entry, Epoch, Key, Part, Seal, Selection, ShardId, Stamp, Timestamp, Version,
+    Write, decode_stored,
 };
 
 use super::KeyTable;
@@ -21,8 +21,10 @@ use super::recent::Watermarks;
 use super::room::Room;
 use super::schema::{self, History, Metadata, Need, RecordRow, Stored};
 use super::scratch::{Scratch, ScratchRows};
+use super::sealed_rows::{AsOf, SealedRows};
 use super::subtotals::Subtotals;
 use super::undo::{Inherited, Undo};
+use super::words::Claim;
 use crate::io::{Change, Store, StoreError};
 
 /// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
@@ -52,8 +54,7 @@ pub(crate) struct Ledger<S: ?Sized> {
     pub(super) moved_writes: u64,
     pub(super) older_adds: OlderAdds,
     pub(super) scratch: Scratch,
-    /// The keys that are being fetched for the cache. A write takes its key out.
-    fetching: HashSet<Key>,
+    rows: Arc<SealedRows>,
     /// No transaction after this epoch is spilled. `None` if none is.
     spilled_through: Option<Epoch>,
     pub room: Room,
@@ -62,12 +63,14 @@ pub(crate) struct Ledger<S: ?Sized> {
     subtotals: RefCell<Subtotals>,
     /// How often the data has been changed other than by applying our own transactions.
     copies: u64,
+    /// Memory has all the sealed writes after this epoch, unless rows have been copied since.
+    pub(super) forgotten_through: Epoch,
     snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
     /// The first snapshot of this process, and which earlier ones can be read from it.
     inherited: Option<(Epoch, Undo)>,
     damage: OnceCell<StoreError>,
     /// What looking at keys has cost, in bytes of reading.
-    work_bytes: Cell<usize>,
+    pub(super) work_bytes: Cell<usize>,
     /// All the rows that the cache has lacked, and the spilled writes and adds that were gone through.
     loaded_bytes: Cell<usize>,
     pub(super) store: S,
@@ -78,7 +81,8 @@ pub(super) fn first_after(time: Timestamp) -> Stamp {
 }
 
 impl<S: Store> Ledger<S> {
-    pub fn open(store: S) -> Ledger<S> {
+    /// The `seed` is secret.
+    pub fn open(store: S, seed: u64) -> Ledger<S> {
         let mut ledger = Ledger {
             metadata: Metadata::default(),
             origin: Epoch(0),
@@ -89,12 +93,13 @@ impl<S: Store> Ledger<S> {
             moved_writes: 0,
             older_adds: OlderAdds::default(),
             scratch: Scratch::default(),
-            fetching: HashSet::default(),
+            rows: Arc::new(SealedRows::new(store.newest(), seed)),
             spilled_through: None,
             room: Room::new(store.space()),
             spilled_keys: Bloom::default(),
             subtotals: RefCell::default(),
             copies: 0,
+            forgotten_through: Epoch(0),
             snapshots: VecDeque::new(),
             inherited: None,
             damage: OnceCell::new(),
@@ -121,6 +126,15 @@ impl<S: Store> Ledger<S> {
 impl<S: Store + ?Sized> Ledger<S> {
     pub fn store(&self) -> &S {
         &self.store
+    }
+
+    pub fn sealed_rows(&self) -> &Arc<SealedRows> {
+        &self.rows
+    }
+
+    /// How far the store has come.
+    pub(super) fn as_of(&self) -> AsOf {
+        AsOf { applied: self.applied(), copies: self.copies }
     }
 
     pub fn metadata(&self) -> &Metadata {
@@ -200,7 +214,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         let ended = charter.end_of(seal.report.epoch);
         self.metadata.applied_until = ended;
         self.room.note_applied(seal.report.epoch);
-        self.keys.age_rows();
+        self.rows.cache.end_epoch();
         self.debits.forget_through(seal.report.epoch);
         let (epoch, metadata) = (seal.report.epoch, &mut self.metadata);
         metadata.undo.skip(metadata.applied().max(self.origin) + 1..epoch);
@@ -349,26 +363,8 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// The same without the metadata.
     pub(super) fn write_rows(&mut self, batch: Vec<Change>) {
-        for change in &batch {
-            if schema::clears_data(change) {
-                self.keys.forget_rows();
-                self.fetching.clear();
-            }
-            for (row, value) in change.rows().filter(|(row, _)| schema::is_data(row)) {
-                // Over half of all rows are those of indexes, which are blank and only ever scanned.
-                match value.filter(|value| !schema::is_blank(value)) {
-                    Some(value) => self.keys.keep_row(&row[1..], Some(value), Need::Outline),
-                    None => self.keys.forget_row(&row[1..]),
-                }
-                if !self.fetching.is_empty()
-                    && let Ok(key) = str::from_utf8(&row[1..])
-                {
-                    self.fetching.remove(key);
-                }
-            }
-        }
         if self.damage.get().is_none() {
-            self.store.write(batch);
+            self.rows.write(batch, self.as_of(), |batch| self.store.write(batch));
         }
     }
 
@@ -470,36 +466,9 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     fn with_row<T>(&self, key: &Key, need: Need, look: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
-        if let Some(seen) = self.keys.with_row(key, need, |row| look(row?)) {
-            return seen;
-        }
-        let row = self.store.get(None, &schema::keyed(schema::DATA, key.as_str()));
-        self.note_load(row.as_ref().map_or(0, Vec::len));
-        self.keys.keep_row(key.as_str().as_bytes(), row.as_deref(), need);
-        look(&row?)
-    }
-
-    /// Whether a key can be looked at without asking the store, now or once the fetch has ended.
-    pub fn is_at_hand(&self, key: &Key, need: Need) -> bool {
-        self.keys.with_row(key, need, |_| ()).is_some()
-            || self.keys.writes(key).next().is_some()
-            || self.fetching.contains(key)
-    }
-
-    /// Lists a key for the next fetch.
-    pub fn expect_row(&mut self, key: &Key) {
-        self.fetching.insert(key.clone());
-    }
-
-    /// Keeps a row that a fetch has brought, unless its key has been written since it was listed.
-    pub fn keep_fetched(&mut self, key: &Key, row: Option<&[u8]>, need: Need) {
-        if self.fetching.remove(key) {
-            self.keys.keep_row(key.as_str().as_bytes(), row, need);
-        }
-    }
-
-    pub fn end_fetch(&mut self) {
-        self.fetching.clear();
+        let (seen, loaded_bytes) = self.rows.with_row(key, need, |row| look(row?));
+        self.note_load(loaded_bytes.unwrap_or(0));
+        seen
     }
 
     /// What a key holds in a snapshot, or now.
@@ -548,9 +517,9 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.compare(key, |_| false).0
     }
 
-    /// The version of the key that `item` reads, and whether the item misquotes it.
-    pub fn version_for(&self, item: &Item) -> (Version, bool) {
-        self.compare(&item.key, |beginning| item.misquotes(beginning))
+    /// The version of a claim's key, and whether the claim misquotes it.
+    pub fn version_for(&self, claim: Claim) -> (Version, bool) {
+        self.compare(claim.key, |beginning| claim.misquotes(beginning))
     }
 
     /// A key's version, and whether it holds a record whose fields `differ`. Nearly always the store has
@@ -614,7 +583,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     /// Notes the cost of a look that found `stored`, and passed so many unsealed `writes`.
-    fn meter(&self, (stored, writes): (Option<Stored>, usize)) -> Option<Stored> {
+    pub(super) fn meter(&self, (stored, writes): (Option<Stored>, usize)) -> Option<Stored> {
         let bytes = stored.as_ref().map_or(0, Stored::value_bytes);
         self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes + writes * WRITE_WORK_BYTES);
         stored
@@ -682,9 +651,5 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     pub fn note_work(&self, bytes: usize) {
         self.work_bytes.update(|work| work + bytes);
-    }
-
-    pub(super) fn work_bytes(&self) -> usize {
-        self.work_bytes.get()
     }
 }

@@ -5,16 +5,36 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_protocol::Epoch;
+use parking_lot::{Mutex, MutexGuard};
 
-use crate::io::{Change, Fetch, Scanned, Snapshot, Space, Store, StoreError, Visit};
+use super::schema;
+use crate::io::{Change, Newest, Scanned, Snapshot, Space, Store, StoreError, Visit};
+
+type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// It has only its newest state.
 #[derive(Default)]
-pub(crate) struct Map(pub BTreeMap<Vec<u8>, Vec<u8>>);
+pub(crate) struct Map(Arc<Mutex<Rows>>);
 
-struct Copied(Map);
+impl Map {
+    pub fn rows(&self) -> MutexGuard<'_, Rows> {
+        self.0.lock()
+    }
+}
 
-impl Snapshot for Copied {
+struct Handle(Map);
+
+impl Newest for Handle {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(None, key)
+    }
+
+    fn lacks(&self, _: &[u8]) -> bool {
+        false
+    }
+}
+
+impl Snapshot for Handle {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.0.get(None, key)
     }
@@ -22,16 +42,32 @@ impl Snapshot for Copied {
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
         self.0.scan(None, from, before, visit);
     }
+
+    fn scan_within(&self, range: Range<&[u8]>, most: usize, visit: &mut Visit<'_>) -> Scanned {
+        self.0.scan_within(None, range, most, visit)
+    }
 }
 
 impl Store for Map {
     fn get(&self, _: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.get(key).cloned()
+        self.rows().get(key).cloned()
     }
 
     fn scan(&self, _: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
-        let mut rows = self.0.range(from.to_vec()..).take_while(|(key, _)| ***key < *before);
-        let _ = rows.try_for_each(|(key, value)| visit(key, value));
+        let mut rest = from.to_vec();
+        // The visitor may read the store too.
+        let next = |rest: Vec<u8>| {
+            self.rows().range(rest..).next().map(|(key, value)| (key.clone(), value.clone()))
+        };
+        while let Some((key, value)) = next(rest).filter(|(key, _)| **key < *before)
+            && visit(&key, &value).is_continue()
+        {
+            rest = schema::just_after(&key);
+        }
+    }
+
+    fn newest(&self) -> Arc<dyn Newest> {
+        Arc::new(Handle(Map(self.0.clone())))
     }
 
     fn scan_within(
@@ -48,17 +84,13 @@ impl Store for Map {
     fn write(&mut self, batch: Vec<Change>) {
         for change in batch {
             if let Change::DeleteRange { from, before } = &change {
-                self.0.retain(|key, _| key < from || key >= before);
+                self.rows().retain(|key, _| key < from || key >= before);
             }
             for (key, value) in change.rows() {
-                self.0.remove(key);
-                self.0.extend(value.map(|value| (key.to_vec(), value.to_vec())));
+                self.rows().remove(key);
+                self.rows().extend(value.map(|value| (key.to_vec(), value.to_vec())));
             }
         }
-    }
-
-    fn fetch(&self, _: Vec<Vec<u8>>, _: usize) -> Fetch {
-        Box::new(Vec::new)
     }
 
     fn is_cold(&self) -> bool {
@@ -86,7 +118,7 @@ impl Store for Map {
     }
 
     fn snapshot(&self, _: Option<Epoch>) -> Arc<dyn Snapshot> {
-        Arc::new(Copied(Map(self.0.clone())))
+        Arc::new(Handle(Map(Arc::new(self.rows().clone().into()))))
     }
 
     fn pin(&mut self, _: Epoch) {}

@@ -30,6 +30,11 @@ impl Watermarks {
     pub fn both(self) -> [Watermark; 2] {
         [self.oldest, self.in_memory]
     }
+
+    /// Memory keeps no write of this epoch, or of an earlier one.
+    fn last(self) -> Epoch {
+        self.oldest.epoch.max(self.in_memory.epoch)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -91,7 +96,7 @@ impl LastWrite {
         }
     }
 
-    fn is_shown_by(&self, row: Option<Stamp>) -> bool {
+    pub(super) fn is_shown_by(&self, row: Option<Stamp>) -> bool {
         match self.effect {
             Effect::Deleted => row.is_none_or(|row| row > self.stamp),
             Effect::Put | Effect::Added => row >= Some(self.stamp),
@@ -154,6 +159,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// Rebuilds what an earlier process knew.
     pub(super) fn recall_recent(&mut self) {
         self.forget_recent();
+        self.forgotten_through = self.metadata().watermarks.last();
         let first = (self.metadata().watermarks.oldest.epoch + 1).max(self.metadata().oldest);
         for epoch in (first.0..=self.applied().0).map(Epoch) {
             self.slices_of(epoch).iter().for_each(|row| self.note_history(epoch, row));
@@ -163,6 +169,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     pub fn advance_watermarks(&mut self, watermarks: Watermarks) {
         let before = std::mem::replace(self.watermarks_mut(), watermarks);
         let [oldest, in_memory] = watermarks.both().map(|it| it.epoch);
+        self.forgotten_through = before.last().max(watermarks.last()).max(self.forgotten_through);
         let has_older = self.scratch.has(schema::OLDER_WRITES) || !self.older_adds.is_empty();
         if has_older && oldest >= in_memory {
             self.forget_older();
@@ -207,6 +214,11 @@ impl<S: Store + ?Sized> Ledger<S> {
         }
     }
 
+    /// Only a transaction that has long been undecided has a `watermark` from before what is in memory.
+    pub fn has_writes_after(&self, watermark: Epoch) -> bool {
+        watermark >= self.metadata().watermarks.in_memory.epoch
+    }
+
     /// Whether some keys and ranges show all that the history wrote to them after the `watermark`.
     pub fn shows_writes_after<'a>(
         &self,
@@ -216,28 +228,37 @@ impl<S: Store + ?Sized> Ledger<S> {
         reach: Reach,
     ) -> Result<bool, CutShort> {
         let mut written = keys.clone().filter_map(|key| Some((key, self.keys.last_write(key)?)));
-        // Only a transaction that has long been undecided has a watermark from before what is in memory.
-        let is_in_memory = watermark >= self.metadata().watermarks.in_memory.epoch;
-        Ok(written.all(|(key, last)| self.shows(key, self.stored_stamp(key), last))
+        let is_shown = |(key, last): (_, &LastWrite)| {
+            self.is_replaced(key, last) || last.is_shown_by(self.stored_stamp(key))
+        };
+        Ok(written.all(is_shown)
             && ranges.iter().all(|found| self.shows_range(found))
-            && (is_in_memory || self.shows_older_writes(watermark, keys, ranges, reach)?))
+            && (self.has_writes_after(watermark)
+                || self.shows_older_writes(watermark, keys, ranges, reach)?))
     }
 
     /// Whether a key's `row` has its `last` sealed write, or has been replaced since.
     fn shows(&self, key: &Key, row: Option<Stamp>, last: &LastWrite) -> bool {
+        last.is_shown_by(row) || self.is_replaced(key, last)
+    }
+
+    fn is_replaced(&self, key: &Key, last: &LastWrite) -> bool {
         let replaces = |(stamp, write): &(Stamp, Write)| {
             *stamp >= last.stamp && !matches!(write, Write::Add(_))
         };
-        last.is_shown_by(row) || self.unsealed_writes(key).iter().any(replaces)
+        // All of a counter's writes are adds, and they may be thousands.
+        last.effect != Effect::Added && self.unsealed_writes(key).iter().any(replaces)
     }
 
     /// It passes no more keys than the scan itself did.
     fn shows_range(&self, found: &Found) -> bool {
-        let shows = |key: &Key, last: &LastWrite| self.shows(key, found.writer_of(key), last);
+        let shows =
+            |key: &Key, last: &LastWrite| self.shows(key, found.listed.writer_of(key), last);
         let shows =
             |key: &Key, last: &LastWrite| shows(key, last) || !found.owned.has(key.as_str());
         self.keys.all_records_in(found.range, shows)
             && found
+                .listed
                 .records
                 .iter()
                 .all(|(key, _)| self.keys.last_write(key).is_none_or(|it| shows(key, it)))
@@ -265,11 +286,12 @@ impl<S: Store + ?Sized> Ledger<S> {
             shows_all &= last.is_none_or(|it| self.shows(key, self.stored_stamp(key), &it));
         }
         for found in ranges {
-            for met in walk.keys(found.range, &[schema::OLDER_WRITES]) {
+            for met in walk.keys(found.range, schema::OLDER_WRITES) {
                 let key = met?.key;
                 let last =
                     last_of(&key)?.filter(|it| is_last(&key, it) && found.owned.has(key.as_str()));
-                shows_all &= last.is_none_or(|it| self.shows(&key, found.writer_of(&key), &it));
+                shows_all &=
+                    last.is_none_or(|it| self.shows(&key, found.listed.writer_of(&key), &it));
             }
         }
         Ok(shows_all)

@@ -1,173 +1,322 @@
-//! The rows of the store's data that were last written or fetched.
+//! The rows of the store's data that were last written or loaded. Any thread may use it.
 //!
-//! Most records are read soon after they are written, or all the time. Rows are copied end to end
-//! into a ring, over the oldest, so nothing is allocated, freed or evicted. Six replicas vote on a read, and
-//! only two answer it. So that ring has only the outline of a document, and the whole lies in another.
+//! **Invariant: between two writes, whatever it has of a key is what the store has.** So a row that was loaded is kept
+//! only if no write of its key came while it was on its way.
+//!
+//! Most records are read soon after they are written, or all the time. Six replicas vote on a read, and only two
+//! answer it. So one [ring](Ring) has only the outline of a document, and the whole lies in another.
 
-use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
-use super::schema::Need;
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+
+use super::ring::{Growth, Ring};
+use super::schema::{self, Need};
 use super::slots::Position;
-use super::warm::touch;
+use super::warm::{Warming, touch, warm};
+use crate::io::Change;
 
-/// A ring is allocated an arc at a time, so that it can use what the heap has free.
-const ARC_BYTES: usize = 4 << 20;
-const OUTLINE_ARCS: usize = 8;
-const DOCUMENT_ARCS: usize = 5;
+/// Keys are dealt to so many pieces, so that threads seldom meet, and no table takes long to rebuild.
+const PIECES: usize = 32;
 
-/// A row that a vote has read is needed again when that write is applied. So the ring of outlines grows, as far
-/// as this, until it lasts for so many epochs.
-const MOST_OUTLINE_ARCS: usize = 24;
-const LIFE_EPOCHS: u64 = 5;
+/// It may grow to this share of the machine's memory, between these bounds. A sixth of that is for documents.
+const MEMORY_ONE_IN: usize = 64;
+const LEAST_BYTES: usize = 120 << 20;
+const MOST_BYTES: usize = 2 << 30;
+const DOCUMENTS_ONE_IN: usize = 6;
 
 /// A longer document is kept only once someone reads it. It costs more to copy at six replicas than to find at two.
 const UNASKED_BYTES: usize = 4 << 10;
 
-#[derive(Default)]
-struct Ring<const ARCS: usize, const MOST_ARCS: usize> {
-    /// Each with the age of the ring when it was begun.
-    arcs: VecDeque<(Vec<u8>, u64)>,
-    /// How many arcs have been written over.
-    gone: u32,
-    age_epochs: u64,
-}
-
-impl<const ARCS: usize, const MOST_ARCS: usize> Ring<ARCS, MOST_ARCS> {
-    /// The rest of its arc.
-    fn from(&self, Position { buffer, offset }: Position) -> Option<&[u8]> {
-        Some(&self.arcs.get(buffer.checked_sub(self.gone + 1)? as usize)?.0[offset as usize..])
-    }
-
-    /// What is longer than an arc gets a void position.
-    fn push(&mut self, pieces: &[&[u8]]) -> Position {
-        let bytes = pieces.iter().map(|piece| piece.len()).sum::<usize>();
-        if bytes > ARC_BYTES {
-            return Position::default();
-        }
-        if self.arcs.back().is_none_or(|(arc, _)| arc.len() + bytes > ARC_BYTES) {
-            let is_spent = || self.arcs[1].1 + LIFE_EPOCHS <= self.age_epochs;
-            let is_full = self.arcs.len() == MOST_ARCS || self.arcs.len() >= ARCS && is_spent();
-            let (mut arc, _) = self.arcs.pop_front_if(|_| is_full).unwrap_or_default();
-            self.gone += u32::from(is_full);
-            arc.clear();
-            arc.reserve_exact(ARC_BYTES);
-            self.arcs.push_back((arc, self.age_epochs));
-        }
-        let buffer = self.gone + self.arcs.len() as u32;
-        let (arc, _) = self.arcs.back_mut().expect("one has room");
-        let position = Position { buffer, offset: arc.len() as u32 };
-        pieces.iter().for_each(|piece| arc.extend_from_slice(piece));
-        position
-    }
-
-    fn clear(&mut self) {
-        self.gone += self.arcs.drain(..).len() as u32;
-    }
-}
+/// Each is three lengths, the position of its document, its key and its outline.
+type Outlines = Ring<{ 128 << 10 }, 8>;
+type Documents = Ring<{ 4 << 20 }, 5>;
 
 /// A row in the cache.
-pub(super) struct Cached<'a> {
-    pub key: &'a [u8],
+struct Cached<'a> {
+    key: &'a [u8],
     /// Empty for a key that is absent.
     outline: &'a [u8],
     whole_bytes: usize,
     document: Position,
 }
 
-#[derive(Default)]
-pub(super) struct RowCache {
-    /// Each is three lengths, the position of its document, its key and its outline.
-    outlines: Ring<OUTLINE_ARCS, MOST_OUTLINE_ARCS>,
-    documents: Ring<DOCUMENT_ARCS, DOCUMENT_ARCS>,
-}
-
-impl RowCache {
-    pub fn clear(&mut self) {
-        self.outlines.clear();
-    }
-
-    pub fn end_epoch(&mut self) {
-        self.outlines.age_epochs += 1;
-    }
-
-    pub fn holds(&self, position: Position) -> bool {
-        position.buffer > self.outlines.gone
-    }
-
-    pub fn touch(&self, position: Position) -> usize {
-        self.outlines.from(position).map_or(0, touch)
-    }
-
+impl Cached<'_> {
     #[inline]
-    pub fn at(&self, position: Position) -> Option<Cached<'_>> {
-        let (numbers, rest) = self.outlines.from(position)?.split_first_chunk::<20>()?;
+    fn at(outlines: &Outlines, position: Position) -> Option<Cached<'_>> {
+        let (numbers, rest) = outlines.from(position)?.split_first_chunk::<20>()?;
         let number = |place: usize| u32::from_le_bytes(numbers.as_chunks().0[place]);
         let (key, rest) = rest.split_at(number(0) as usize);
         let (outline, whole_bytes) = (&rest[..number(1) as usize], number(2) as usize);
         let document = Position { buffer: number(3), offset: number(4) };
         Some(Cached { key, outline, whole_bytes, document })
     }
+}
 
-    /// `Some(None)` for a key that is known to be absent.
-    pub fn get(&self, position: Position, need: Need) -> Option<Option<&[u8]>> {
-        let Cached { outline, whole_bytes, document, .. } = self.at(position)?;
-        if need == Need::Outline || outline.len() == whole_bytes {
-            return Some(Some(outline).filter(|row| !row.is_empty()));
-        }
-        Some(Some(&self.documents.from(document)?[..whole_bytes]))
+#[derive(Default)]
+struct Piece {
+    /// By their keys' hashes. Rows expire unknown to it, and are taken out when it is full.
+    index: HashTable<(u64, Position)>,
+    outlines: Outlines,
+    /// The hashes of the keys that are being loaded, each with the number of that load. A write takes its key out.
+    loading: Vec<(u64, u64)>,
+    loads: u64,
+}
+
+impl Piece {
+    /// The one row that it has for a hash. That may be another key's.
+    fn guess(&self, hash: u64) -> Option<Position> {
+        self.index.find(hash, |(other, _)| *other == hash).map(|(_, position)| *position)
     }
 
-    /// Takes a whole row, and keeps what there is a `need` for, or may soon be.
-    pub fn push(&mut self, key: &[u8], row: Option<&[u8]>, need: Need) -> Position {
-        let row = row.unwrap_or_default();
-        let outline = Need::Outline.of(row);
+    fn get(&self, hash: u64, key: &[u8]) -> Option<Cached<'_>> {
+        Cached::at(&self.outlines, self.guess(hash)?).filter(|cached| cached.key == key)
+    }
+
+    fn point(&mut self, hash: u64, position: Position) {
+        let Piece { index, outlines, .. } = self;
+        if index.len() == index.capacity() {
+            index.retain(|(_, position)| outlines.holds(*position));
+            let roomy = HashTable::with_capacity(index.len() * 3 / 2 + 1);
+            for kept in std::mem::replace(index, roomy) {
+                index.insert_unique(kept.0, kept, |(hash, _)| *hash);
+            }
+        }
+        index.entry(hash, |(other, _)| *other == hash, |(hash, _)| *hash).insert((hash, position));
+    }
+
+    fn forget(&mut self, hash: u64) {
+        if let Ok(entry) = self.index.find_entry(hash, |(other, _)| *other == hash) {
+            entry.remove();
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct RowCache {
+    pieces: [Mutex<Piece>; PIECES],
+    /// It is locked after a piece, and never before one.
+    documents: RwLock<Documents>,
+    hasher: FixedState,
+    /// Whether it has a write that the store may still lack.
+    is_ahead: AtomicBool,
+    age_epochs: AtomicU64,
+    allowed_bytes: AtomicUsize,
+}
+
+/// A piece itself draws on both ends of a hash.
+fn piece_of(hash: u64) -> usize {
+    (hash >> u32::BITS) as usize % PIECES
+}
+
+impl RowCache {
+    /// The `seed` decides which keys share a piece, and so which rows expire when.
+    pub fn new(seed: u64) -> RowCache {
+        RowCache { hasher: FixedState::with_seed(seed), ..RowCache::default() }
+    }
+
+    fn piece(&self, key: &[u8]) -> (u64, MutexGuard<'_, Piece>) {
+        let hash = self.hasher.hash_one(key);
+        (hash, self.pieces[piece_of(hash)].lock())
+    }
+
+    pub fn size_for(&self, memory_bytes: usize) {
+        self.allowed_bytes.store(memory_bytes / MEMORY_ONE_IN, Relaxed);
+    }
+
+    pub fn end_epoch(&self) {
+        self.age_epochs.fetch_add(1, Relaxed);
+    }
+
+    /// Has a `look` at as much of a key's row as there is a `need` for, if that is cached, or at its absence.
+    pub fn peek<T>(
+        &self,
+        key: &[u8],
+        need: Need,
+        look: impl FnOnce(Option<&[u8]>) -> T,
+    ) -> Option<T> {
+        let (hash, piece) = self.piece(key);
+        let Cached { outline, whole_bytes, document, .. } = piece.get(hash, key)?;
+        if need == Need::Outline || outline.len() == whole_bytes {
+            return Some(look(Some(outline).filter(|row| !row.is_empty())));
+        }
+        drop(piece);
+        Some(look(Some(&self.documents.read().from(document)?[..whole_bytes])))
+    }
+
+    /// Has the store `get` a key's whole row, and keeps what there is a `need` for, or may soon be.
+    pub fn load(
+        &self,
+        key: &[u8],
+        need: Need,
+        get: impl FnOnce() -> Option<Vec<u8>>,
+    ) -> Option<Vec<u8>> {
+        let (hash, mut piece) = self.piece(key);
+        piece.loads += 1;
+        let load = (hash, piece.loads);
+        piece.loading.extend((!self.is_ahead.load(SeqCst)).then_some(load));
+        drop(piece);
+        let row = get();
+        let (_, mut piece) = self.piece(key);
+        if let Some(place) = piece.loading.iter().position(|other| *other == load) {
+            piece.loading.swap_remove(place);
+            self.keep(&mut piece, (hash, key), row.as_deref().unwrap_or_default(), need);
+        }
+        row
+    }
+
+    /// Takes in a batch, and then has the store `write` it. Only one thread may do that at a time.
+    pub fn write_through(&self, batch: Vec<Change>, write: impl FnOnce(Vec<Change>)) {
+        self.is_ahead.store(true, SeqCst);
+        for change in &batch {
+            if schema::clears_data(change) {
+                self.clear();
+            }
+            for (row, value) in change.rows().filter(|(row, _)| schema::is_looked_up(row)) {
+                let (hash, mut piece) = self.piece(&row[1..]);
+                piece.loading.retain(|(other, _)| *other != hash);
+                match value {
+                    Some(value) => self.keep(&mut piece, (hash, &row[1..]), value, Need::Outline),
+                    None => piece.forget(hash),
+                }
+            }
+        }
+        write(batch);
+        self.is_ahead.store(false, SeqCst);
+    }
+
+    fn clear(&self) {
+        for mut piece in self.pieces.iter().map(Mutex::lock) {
+            piece.outlines.clear();
+            piece.loading.clear();
+        }
+    }
+
+    fn keep(&self, piece: &mut Piece, (hash, key): (u64, &[u8]), row: &[u8], need: Need) {
+        let bytes = self.allowed_bytes.load(Relaxed).clamp(LEAST_BYTES, MOST_BYTES);
+        let growth = |most_bytes| Growth { age_epochs: self.age_epochs.load(Relaxed), most_bytes };
+        let (outline, document_bytes) = (Need::Outline.of(row), bytes / DOCUMENTS_ONE_IN);
         let is_wanted = need == Need::Whole || row.len() <= UNASKED_BYTES;
-        let document =
-            (is_wanted && outline.len() < row.len()).then(|| self.documents.push(&[row]));
+        let document = (is_wanted && outline.len() < row.len())
+            .then(|| self.documents.write().push(&[row], growth(document_bytes)));
         let Position { buffer, offset } = document.unwrap_or_default();
         let numbers = [key.len() as u32, outline.len() as u32, row.len() as u32, buffer, offset];
-        self.outlines.push(&[numbers.map(u32::to_le_bytes).as_flattened(), key, outline])
+        let numbers = numbers.map(u32::to_le_bytes);
+        let pieces = [numbers.as_flattened(), key, outline];
+        let position = piece.outlines.push(&pieces, growth((bytes - document_bytes) / PIECES));
+        piece.point(hash, position);
+    }
+
+    /// See [`warm`]. It leaves out the pieces that another thread has.
+    pub fn warm<'a>(&self, keys: impl IntoIterator<Item = &'a [u8]>) {
+        let hashes = Warming::from_iter(keys.into_iter().map(|key| self.hasher.hash_one(key)));
+        let used = hashes.iter().fold(0_u64, |used, hash| used | 1 << piece_of(*hash));
+        let pieces: [_; PIECES] =
+            std::array::from_fn(|it| (used >> it & 1 == 1).then(|| self.pieces[it].try_lock())?);
+        let found = Warming::from_iter(hashes.iter().filter_map(|hash| {
+            let piece = pieces[piece_of(*hash)].as_ref()?;
+            piece.outlines.from(piece.guess(*hash)?)
+        }));
+        warm(found.into_iter().map(touch));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashMap;
+
+    use foldhash::quality::FixedState;
     use ledgerline_protocol::{Stamp, encode};
 
     use super::*;
     use crate::state::schema::Stored;
 
-    #[test]
-    fn the_oldest_rows_make_way_when_others_come_and_the_ring_grows_only_if_they_are_young() {
-        keeps_the_last(2 * OUTLINE_ARCS, RowCache::end_epoch);
-        keeps_the_last(2 * MOST_OUTLINE_ARCS, |_| ());
+    fn change(key: &str, value: Option<&[u8]>) -> Vec<Change> {
+        let key = schema::keyed(schema::DATA, key);
+        vec![match value {
+            Some(value) => Change::Put { key, value: value.into() },
+            None => Change::Delete { key },
+        }]
     }
 
-    fn keeps_the_last(rows: usize, between: impl Fn(&mut RowCache)) {
-        let mut cache = RowCache::default();
-        let row = |number: usize| vec![1 + number as u8; ARC_BYTES * 2 / 5];
-        let positions = Vec::from_iter((0..60).map(|number| {
-            between(&mut cache);
-            cache.push(b"a", Some(&row(number)), Need::Whole)
-        }));
-        for (number, position) in positions.into_iter().enumerate() {
-            let expected = (number >= 60 - rows).then(|| row(number));
-            assert_eq!(cache.holds(position), expected.is_some());
-            assert!(cache.get(position, Need::Whole) == expected.as_deref().map(Some));
+    fn seen(cache: &RowCache, key: &str, need: Need) -> Option<Option<Vec<u8>>> {
+        cache.peek(key.as_bytes(), need, |row| row.map(<[u8]>::to_vec))
+    }
+
+    /// The keys in use drift, and the rings turn several times.
+    #[test]
+    fn a_key_has_its_last_row_or_none_and_rows_that_have_expired_do_not_pile_up() {
+        let (cache, mut rows, mut hits) = (RowCache::default(), HashMap::new(), 0);
+        for step in 0..2_000_000_u64 {
+            let draw = |what: u8, below: u64| FixedState::default().hash_one((step, what)) % below;
+            let key = |what| format!("a/{}", step + draw(what, 20_000));
+            let row = (draw(2, 8) > 0).then(|| step.to_le_bytes().repeat(1 + draw(1, 16) as usize));
+            match draw(4, 2) {
+                0 => cache.write_through(change(&key(0), row.as_deref()), drop),
+                _ => _ = cache.load(key(0).as_bytes(), Need::Whole, || row.clone()),
+            }
+            rows.insert(key(0), row);
+            let found = seen(&cache, &key(3), Need::Whole);
+            hits += found.inspect(|found| assert_eq!(*found, rows[&key(3)])).iter().len();
+            if step % 5_000 == 0 {
+                cache.end_epoch();
+            }
+            if step == 802_000 {
+                cache.write_through(vec![schema::clear(schema::DATA)], drop);
+                rows.clear();
+            }
         }
-        let too_long = cache.push(b"a", Some(&vec![1; ARC_BYTES]), Need::Whole);
-        assert!(!cache.holds(too_long) && cache.at(too_long).is_none());
+        assert!(hits > 600_000, "{hits}");
+        assert!(cache.pieces.iter().map(|it| it.lock().index.capacity()).sum::<usize>() < 500_000);
+    }
+
+    #[test]
+    fn a_row_that_was_on_its_way_during_a_write_is_not_kept() {
+        let old = || Some(b"old".to_vec());
+        let clearing = vec![schema::clear(schema::DATA)];
+        for batch in [change("a/1", Some(b"new")), change("a/1", None), clearing] {
+            let [load_first, write_first, two_loads] = [(); 3].map(|()| RowCache::default());
+            load_first.load(b"a/1", Need::Whole, || {
+                load_first.write_through(batch.clone(), drop);
+                old()
+            });
+            write_first
+                .write_through(batch.clone(), |_| _ = write_first.load(b"a/1", Need::Whole, old));
+            two_loads.load(b"a/1", Need::Whole, || {
+                two_loads.write_through(batch.clone(), drop);
+                two_loads.load(b"a/1", Need::Whole, || None);
+                old()
+            });
+            for cache in [load_first, write_first, two_loads] {
+                assert_ne!(seen(&cache, "a/1", Need::Whole), Some(old()), "after {batch:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn keys_with_one_hash_are_kept_apart() {
+        let cache = RowCache::default();
+        // No such pair can be found, so the row of one key is given the hash of the other.
+        let (hash, mut piece) = cache.piece(b"a/2");
+        cache.keep(&mut piece, (hash, b"a/1"), b"row", Need::Whole);
+        drop(piece);
+        assert_eq!(seen(&cache, "a/2", Need::Whole), None);
     }
 
     #[test]
     fn documents_make_way_and_their_outlines_stay() {
-        let mut cache = RowCache::default();
+        let cache = RowCache::default();
         let row = encode(&Stored::Record { stamp: Stamp::default(), value: [b'\n'; 1_500].into() });
-        let first = cache.push(b"a", Some(&row), Need::Outline);
-        assert_eq!(cache.get(first, Need::Whole), Some(Some(&row[..])));
-        (0..OUTLINE_ARCS * ARC_BYTES / row.len())
-            .for_each(|_| _ = cache.push(b"b", Some(&row), Need::Outline));
-        assert_eq!(cache.get(first, Need::Whole), None);
-        assert_eq!(cache.get(first, Need::Outline), Some(Some(Need::Outline.of(&row))));
+        cache.write_through(change("a/1", Some(&row)), drop);
+        assert_eq!(seen(&cache, "a/1", Need::Whole), Some(Some(row.clone())));
+        for number in 0..LEAST_BYTES / 4 / row.len() {
+            cache.write_through(change(&format!("b/{number}"), Some(&row)), drop);
+        }
+        assert_eq!(seen(&cache, "a/1", Need::Whole), None);
+        assert_eq!(seen(&cache, "a/1", Need::Outline), Some(Some(Need::Outline.of(&row).into())));
     }
 }

@@ -271,11 +271,6 @@ impl Need {
     }
 }
 
-/// Whether a row of [`DATA`] is a record with no value, as an index's are.
-pub(crate) fn is_blank(row: &[u8]) -> bool {
-    RecordRow::of(row).is_some_and(|record| record.length == 0)
-}
-
 /// A row of [`DATA`] without its document, if it has one. The digest stays, and stands for it.
 pub(crate) fn without_document(row: &[u8]) -> &[u8] {
     let record = RecordRow::of(row).filter(|record| record.digest.is_some());

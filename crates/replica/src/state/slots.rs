@@ -7,7 +7,6 @@ use hashbrown::HashTable;
 
 use super::holders::{Holders, Place};
 use super::last_writes::LastWrites;
-use super::row_cache::RowCache;
 
 /// The table is in so many pieces, and one is rebuilt at a time, so that no tick is long.
 const PIECES: usize = 32;
@@ -25,31 +24,27 @@ pub(super) struct Slot {
     hash: u64,
     pub locks: Option<Place>,
     pub last_write: Position,
-    pub row: Position,
 }
 
 /// What slots point into.
 #[derive(Clone, Copy)]
-pub(super) struct Targets<'a>(pub &'a Holders, pub &'a LastWrites, pub &'a RowCache);
+pub(super) struct Targets<'a>(pub &'a Holders, pub &'a LastWrites);
 
 impl Targets<'_> {
     fn is_live(self, slot: &Slot) -> bool {
-        let Targets(_, last_writes, rows) = self;
-        slot.locks.is_some()
-            || rows.holds(slot.row)
-            || last_writes.write_at(slot.last_write).is_some()
+        let Targets(_, last_writes) = self;
+        slot.locks.is_some() || last_writes.write_at(slot.last_write).is_some()
     }
 
     fn is_for(self, slot: &Slot, key: &[u8]) -> bool {
-        let Targets(holders, last_writes, rows) = self;
-        let cached = rows.at(slot.row).map(|row| row.key);
-        let locked = || Some(holders.key_at(slot.locks?).as_str().as_bytes());
+        let Targets(holders, last_writes) = self;
+        let locked = slot.locks.map(|place| holders.key_at(place).as_str().as_bytes());
         let written = || last_writes.key_at(slot.last_write).map(str::as_bytes);
-        cached.or_else(locked).or_else(written) == Some(key)
+        locked.or_else(written) == Some(key)
     }
 }
 
-/// Rows and last writes expire unknown to their slots. Those that are left void go when their piece is full.
+/// Last writes expire unknown to their slots. Those that are left void go when their piece is full.
 #[derive(Default)]
 pub(super) struct Slots {
     pieces: [HashTable<Slot>; PIECES],
@@ -113,20 +108,26 @@ impl Slots {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_protocol::{Epoch, Stamp, Write};
+
     use super::*;
-    use crate::state::schema::Need;
+    use crate::state::LastWrite;
 
     #[test]
     fn keys_with_one_hash_are_kept_apart() {
-        let (mut slots, mut rows) = (Slots::default(), RowCache::default());
-        let [a, b] = [b"a", b"b"].map(|key| rows.push(key, None, Need::Whole));
-        let targets = Targets(&Holders::default(), &LastWrites::default(), &rows);
+        let (mut slots, mut writes) = (Slots::default(), LastWrites::default());
+        let write = LastWrite::of(Epoch(1), &[Stamp::default()], 0, &Write::Delete);
+        let [a, b] = ["a", "b"].map(|key| writes.push(key, write));
+        let targets = Targets(&Holders::default(), &writes);
         // No such pair can be found, so the slot of one key is given the hash of the other.
-        let rival = Slot { hash: slots.hash(b"b"), row: a, ..Slot::default() };
+        let rival = Slot { hash: slots.hash(b"b"), last_write: a, ..Slot::default() };
         slots.pieces[piece_of(rival.hash)].insert_unique(rival.hash, rival, |slot| slot.hash);
 
-        assert_eq!(slots.get(b"b", targets).row, Position::default());
-        assert_eq!(std::mem::replace(&mut slots.entry(b"b", targets).row, b), Position::default());
-        assert_eq!(slots.get(b"b", targets).row, b);
+        assert_eq!(slots.get(b"b", targets).last_write, Position::default());
+        assert_eq!(
+            std::mem::replace(&mut slots.entry(b"b", targets).last_write, b),
+            Position::default()
+        );
+        assert_eq!(slots.get(b"b", targets).last_write, b);
     }
 }

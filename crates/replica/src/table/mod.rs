@@ -32,7 +32,7 @@ use crate::safety::vote_rules::Lock;
 pub(crate) use askers::Askers;
 pub(crate) use commits::{Commit, Commits};
 pub(crate) use entry::Entry;
-pub(crate) use pending::Pending;
+pub(crate) use pending::{Fetching, Pending};
 pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs};
 pub(crate) use talk::{Heard, Talk};
 use warming::WARMED_AT_ONCE;

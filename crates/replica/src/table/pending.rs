@@ -7,17 +7,28 @@ use ledgerline_protocol::{Approvals, Part, Reason, ReplicaId, Stamp, Timestamp};
 
 use super::{Handle, Table};
 use crate::admit::{Ending, Usage};
-use crate::context::Context;
+use crate::context::{Context, Words};
 use crate::io::Timer;
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Validity;
+
+/// What the readers have been asked about a part, and have said.
+#[derive(Default)]
+pub(crate) struct Fetching {
+    pub words: Words,
+    pub is_waiting: bool,
+    /// How many errands it has had since it was last judged.
+    pub errands: u8,
+    pub was_cut_short: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct Pending {
     pub usage: Usage,
     /// Kept, since a part that has to wait is judged again and again.
     pub validity: Option<Validity>,
+    pub fetching: Fetching,
     /// Whether its part has come in time for a vote, and whether it is still waiting for that.
     pub was_taken_in: bool,
     pub is_unvoted: bool,

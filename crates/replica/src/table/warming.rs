@@ -4,7 +4,7 @@ use ledgerline_protocol::{Item, Key, Message, Query, Request, Stamp, Target, Wri
 
 use super::{Entry, Table};
 use crate::context::Context;
-use crate::state::{Warming, warm};
+use crate::state::{Claims, Warming, warm};
 
 /// So many transactions fit in a processor's cache, with room to spare.
 pub(super) const WARMED_AT_ONCE: usize = 64;
@@ -53,6 +53,7 @@ impl Table {
     /// For reads, parts and outcomes.
     pub fn warm_for<'a>(&self, cx: &Context, messages: impl Iterator<Item = &'a Message> + Clone) {
         cx.ledger.locks().warm(messages.clone().filter_map(read_by));
+        cx.ledger.sealed_rows().warm(messages.clone().filter_map(read_by));
         self.warm_with_locks(cx, messages.filter_map(named_by));
     }
 
@@ -63,6 +64,10 @@ impl Table {
         warm_headers(&entries);
         warm_parts(&entries);
         cx.ledger.locks().warm(items(&entries).map(|item| &item.key));
+        let unseen = entries.iter().filter(|entry| entry.pending.fetching.words.keys.is_none());
+        let claims =
+            unseen.flat_map(|entry| &entry.part).flat_map(|it| it.claims().take(WARMED_ITEMS));
+        cx.ledger.sealed_rows().warm(claims.map(|claim| claim.key));
     }
 
     /// Returns those that are in memory.

@@ -70,7 +70,7 @@ pub(super) fn validity(
 
 /// Whether a part may be ruled on now.
 pub(super) fn admit(cx: &mut Context, table: &mut Table, case: Case) -> Result<(), Objection> {
-    let Case { handle, header, part } = case;
+    let Case { handle, header, part, .. } = case;
     let change = part.charter_record().and_then(Proposal::from_record);
     cx.require_unfrozen_author(header, change.as_ref().map(|(_, change)| change))
         .map_err(|violation| Objection::Abort(Reason::Denied(violation)))?;

@@ -2,14 +2,16 @@
 
 use ledgerline_protocol::{Access, Header, Item, Kind, Part, Reason, Stamp, Version};
 
+use super::Case;
 use crate::context::Context;
 use crate::safety::vote_rules::{self, Freshness, Lock, Lookup, Obstacle};
-use crate::state::{CutShort, Reach};
+use crate::state::{Believed, Claim, Claims, CutShort};
 
 pub(super) struct Keys<'a> {
     cx: &'a Context,
     header: &'a Header,
     part: &'a Part,
+    believed: Believed<'a>,
     lock: Lock,
     /// Once the rules have asked for the obstacle.
     pub rivals: Rivals,
@@ -17,8 +19,12 @@ pub(super) struct Keys<'a> {
 
 impl<'a> Keys<'a> {
     /// `lock` is the one that the part has now.
-    pub fn new(cx: &'a Context, header: &'a Header, part: &'a Part, lock: Lock) -> Keys<'a> {
-        Keys { cx, header, part, lock, rivals: Rivals::default() }
+    pub fn new(
+        cx: &'a Context,
+        Case { header, part, believed, .. }: Case<'a>,
+        lock: Lock,
+    ) -> Keys<'a> {
+        Keys { cx, header, part, believed, lock, rivals: Rivals::default() }
     }
 
     /// Which record that the part creates is there already, of those that its author may not read.
@@ -35,7 +41,7 @@ impl<'a> Keys<'a> {
             let location = charter.locate(&item.key).ok()?;
             let is_hidden = !location.is_derived() && !location.may_look_up(author);
             let is_write_once = location.kind() == Kind::WriteOnce;
-            (is_hidden && matches!(cx.ledger.version_for(item).0, Version::Written(_)))
+            (is_hidden && matches!(cx.ledger.version_for(Claim::of(item)).0, Version::Written(_)))
                 .then_some(Reason::Taken { shard: cx.me.shard, item: place, is_write_once })
         })
     }
@@ -53,7 +59,7 @@ impl Lookup for Keys<'_> {
     }
 
     fn freshness(&mut self) -> Freshness {
-        freshness(self.cx, self.header.stamp(), self.part, self.cx.reach(self.part.scans.len()))
+        freshness(self.cx, self.header.stamp(), self.part, self.believed)
     }
 
     fn is_covered(&mut self) -> bool {
@@ -97,11 +103,12 @@ impl Rivals {
 }
 
 /// The worst among all of a part's reads.
-pub(super) fn freshness(cx: &Context, stamp: Stamp, part: &Part, reach: Reach) -> Freshness {
-    let mut worst = Freshness::Current;
-    let reads = part.items.iter().filter_map(|item| Some((&item.key, (item, item.read?))));
-    let looked = cx.ledger.look_at_each(reads, reach, |_, (item, read)| {
-        let found = match cx.ledger.version_for(item) {
+pub(super) fn freshness(cx: &Context, stamp: Stamp, part: &Part, believed: Believed) -> Freshness {
+    let (mut worst, reach) = (Freshness::Current, cx.reach(part.scans.len()));
+    let claims = believed.rest(part.claims());
+    let reads = claims.clone().filter_map(|claim| Some((claim.key, (claim, claim.read?))));
+    let looked = cx.ledger.look_at_each(reads, reach, |_, (claim, read)| {
+        let found = match cx.ledger.version_for(claim) {
             (ours, true) if read == ours => Freshness::Stale,
             (ours, _) => vote_rules::freshness(read, ours),
         };
@@ -111,8 +118,8 @@ pub(super) fn freshness(cx: &Context, stamp: Stamp, part: &Part, reach: Reach) -
         return worst.max(Freshness::Unknown);
     }
     let mut ranges = Vec::new();
-    for scan in &part.scans {
-        match cx.ledger.confirm(scan, cx.owned(Some(cx.epoch_of(stamp))), reach) {
+    for scan in part.scans.iter().enumerate() {
+        match cx.ledger.confirm(believed, scan, cx.owned(Some(cx.epoch_of(stamp))), reach) {
             Ok(Some(found)) => ranges.push(found),
             Ok(None) => worst = worst.max(Freshness::Different),
             Err(CutShort) => return worst.max(Freshness::Unknown),
@@ -122,10 +129,7 @@ pub(super) fn freshness(cx: &Context, stamp: Stamp, part: &Part, reach: Reach) -
     if worst != Freshness::Current || !has_read {
         return worst;
     }
-    // A debit is held against the counters that it adds to, so those count as well.
-    let counts = |item: &&Item| item.read.is_some() || item.access() == Access::Add;
-    let keys = part.items.iter().filter(counts).map(|item| &item.key);
-    match cx.may_vouch(Some(stamp.ts), keys, &ranges, reach) {
+    match cx.may_vouch(Some(stamp.ts), claims.map(|claim| claim.key), &ranges, reach) {
         Ok(true) => Freshness::Current,
         Ok(false) => Freshness::Doubtful,
         Err(CutShort) => Freshness::Unknown,

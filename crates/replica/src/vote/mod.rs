@@ -1,9 +1,11 @@
 //! Rows 1 and 2: from a part's arrival to our vote on it.
 //!
 //! A part is first [admitted](admission), which can only delay it or end in a no. Then the rules of
-//! `safety/vote_rules.rs` say what it gets, from what `lookup` finds. `waiting` queues it for a key.
+//! `safety/vote_rules.rs` say what it gets, from what `lookup` finds. `fetching` has a reader look at the store for
+//! that, and `waiting` queues it for a key.
 
 mod admission;
+mod fetching;
 mod lookup;
 mod waiting;
 
@@ -16,9 +18,10 @@ use ledgerline_protocol::{
 };
 
 use crate::admit::{Objection, SMALL_PART_BYTES, Scheduler, TRANSACTION_BYTES, Work, weight};
-use crate::context::Context;
+use crate::context::{Context, Words};
 use crate::io::Event;
 use crate::safety::vote_rules::{self, Ballot, Lock, Ruling};
+use crate::state::Believed;
 use crate::table::{Handle, Table};
 use lookup::Keys;
 pub(crate) use waiting::keep_place;
@@ -28,7 +31,8 @@ pub(crate) use waiting::keep_place;
 struct Case<'a> {
     handle: Handle,
     header: &'a Header,
-    part: &'a Part,
+    part: &'a Arc<Part>,
+    believed: Believed<'a>,
 }
 
 #[derive(Default)]
@@ -100,10 +104,12 @@ pub(crate) fn take_part(
     }
     let Some(usage) = admission::take_in(cx, header, &part, over_quota)? else { return Ok(None) };
     let handle = table.load_or_add(cx, header);
-    table.keep_part(cx, handle, part);
+    table.keep_part(cx, handle, part.clone());
     let pending = &mut table[handle].pending;
     (pending.usage, pending.validity) = (usage, cx.screened.validity(header));
     (pending.was_taken_in, pending.is_unvoted) = (true, true);
+    pending.fetching.words.keys = cx.screened.word(header);
+    fetching::begin_early(cx, &mut pending.fetching, header, &part);
     table.to_vote.insert(header.stamp());
     Ok(Some(handle))
 }
@@ -164,6 +170,7 @@ pub(crate) fn resume_adds(cx: &mut Context, table: &mut Table) -> bool {
 impl Voter {
     /// Votes on all that the clock has reached, in serial order.
     pub fn step(&mut self, cx: &mut Context, table: &mut Table) {
+        fetching::take_reports(cx, table);
         while self.abstained.first().is_some_and(|it| cx.epoch_of(*it) <= cx.sealed()) {
             self.abstained.pop_first();
         }
@@ -215,7 +222,11 @@ impl Voter {
             entry.pending.abstains = Some(Reason::NoRoom);
             table.set_lock(cx, handle, Lock::None);
         } else if cx.may_speak_of(stamp) {
-            judge(cx, table, Case { handle, header: &header, part: &part });
+            judge(
+                cx,
+                table,
+                Case { handle, header: &header, part: &part, believed: Believed::default() },
+            );
         }
     }
 }
@@ -236,6 +247,7 @@ fn judge(cx: &mut Context, table: &mut Table, case: Case) {
     let Case { handle, header, .. } = case;
     let ruling = admit_and_rule(cx, table, case);
     cx.charge_for_checking();
+    let Some(ruling) = ruling.transpose() else { return };
     match ruling {
         Ok(Ruling::Yes(ballot)) => vote(cx, table, handle, Ok(ballot)),
         Ok(Ruling::No(reason)) | Err(Objection::Abort(reason)) => {
@@ -272,21 +284,35 @@ fn judge(cx: &mut Context, table: &mut Table, case: Case) {
     }
 }
 
-fn admit_and_rule(cx: &mut Context, table: &mut Table, case: Case) -> Result<Ruling, Objection> {
-    let Case { handle, header, part } = case;
+/// There is no ruling while it waits for a reader.
+fn admit_and_rule(
+    cx: &mut Context,
+    table: &mut Table,
+    case: Case,
+) -> Result<Option<Ruling>, Objection> {
+    let Case { handle, header, part, .. } = case;
     let validity = admission::validity(cx, &mut table[handle].pending, header, part)?;
     let eligible = vote_rules::eligible(&cx.charter, cx.me.shard, cx.closed(), header, validity)
         .map_err(Objection::Abort)?;
     admission::admit(cx, table, case)?;
 
-    let mut keys = Keys::new(cx, header, part, table[handle].lock);
+    // No quota counts what a reader has listed, so that is used only once.
+    let fetching = &mut table[handle].pending.fetching;
+    let words = Words { keys: fetching.words.keys, ranges: fetching.words.ranges.take() };
+    let case = Case { believed: fetching::believe(cx, &words, header, part), ..case };
+    if fetching::must_wait(cx, fetching, (header, part), case.believed)? {
+        return Ok(None);
+    }
+    fetching.errands = 0;
+
+    let mut keys = Keys::new(cx, case, table[handle].lock);
     let ruling = match vote_rules::rule(eligible, &mut keys) {
         Ruling::No(Reason::StaleRead) => Ruling::No(keys.taken().unwrap_or(Reason::StaleRead)),
         ruling => ruling,
     };
     let rivals = keys.rivals;
     waiting::review(cx, table, case, &rivals, &ruling)?;
-    Ok(ruling)
+    Ok(Some(ruling))
 }
 
 /// Whether the version that `writer` wrote may yet reach us. If not, it is old or made up.

@@ -11,11 +11,12 @@ use crate::admit::Objection;
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::vote_rules::{Freshness, Lock, Ruling};
+use crate::state::Believed;
 use crate::table::{Entry, Handle, Table};
 
 /// Keeps new readers from what a part writes until its author tries again, if it could have committed.
-pub(crate) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
-    if freshness(cx, header.stamp(), part, cx.reach(part.scans.len())) == Freshness::Current {
+pub(crate) fn keep_place(cx: &mut Context, header: &Header, part: &Part, believed: Believed) {
+    if freshness(cx, header.stamp(), part, believed) == Freshness::Current {
         // A later write of a key may be this one's next attempt.
         let locks = cx.ledger.locks();
         let is_last = |key: &Key| locks.writes(key).next().is_none_or(|it| it.0 < header.stamp());
@@ -32,10 +33,10 @@ pub(super) fn review(
     rivals: &Rivals,
     ruling: &Ruling,
 ) -> Result<(), Objection> {
-    let Case { handle, header, part } = case;
+    let Case { handle, header, part, believed } = case;
     let is_behind_reader = *ruling == Ruling::BehindReader;
     if is_behind_reader || matches!(ruling, Ruling::Overtaken(_)) && rivals.has_later_reader {
-        keep_place(cx, header, part);
+        keep_place(cx, header, part, believed);
     }
     let awaited = match ruling {
         Ruling::WaitFor(earlier) => table.get(*earlier),
@@ -61,7 +62,7 @@ pub(super) fn review(
         || cx.clock >= reserves_at(cx, header)
             && !replace(&mut table[handle].pending.has_reserved, true)
     {
-        keep_place(cx, header, part);
+        keep_place(cx, header, part, believed);
         wake_queued_readers(cx, table, part);
     }
     if !may_wait {
@@ -100,12 +101,12 @@ fn wake_queued_readers(cx: &Context, table: &mut Table, write: &Part) {
 pub(super) fn require_unswamped(
     cx: &mut Context,
     table: &mut Table,
-    Case { handle, header, part }: Case,
+    Case { handle, header, part, believed }: Case,
     locks: usize,
 ) -> Result<(), Objection> {
     if cx.policy.is_swamped(header.author(), &mut table[handle].pending.usage, locks) {
         cx.events.note(Event::Swamped);
-        keep_place(cx, header, part);
+        keep_place(cx, header, part, believed);
         return Err(Objection::Abort(Reason::Throttled));
     }
     Ok(())

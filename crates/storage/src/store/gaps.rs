@@ -82,6 +82,25 @@ fn successor(key: &[u8]) -> Vec<u8> {
     [key, &[0]].concat()
 }
 
+/// What a scan is of.
+#[derive(Clone, Copy)]
+pub enum State {
+    Pinned(Epoch),
+    /// The snapshot with this number.
+    Unpinned(u64),
+}
+
+impl State {
+    /// The one that is pinned `at` an epoch, or else the newest.
+    pub fn at(at: Option<Epoch>) -> State {
+        at.map_or(State::Unpinned(u64::MAX), State::Pinned)
+    }
+
+    pub fn epoch(self) -> Option<Epoch> {
+        if let State::Pinned(epoch) = self { Some(epoch) } else { None }
+    }
+}
+
 /// A state of the store to survey, and where.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Survey {
@@ -112,6 +131,8 @@ pub struct Gaps {
     pinned: BTreeMap<Epoch, (u64, Map)>,
     next_number: u64,
     pending: Vec<Pending>,
+    /// Only the thread that writes can begin a survey, or it might miss a put.
+    wanted: Vec<Survey>,
 }
 
 impl Gaps {
@@ -120,13 +141,22 @@ impl Gaps {
         self.next_number += 1;
     }
 
+    /// Numbers a snapshot that is taken now, and not pinned.
+    pub fn pass(&mut self) -> State {
+        self.next_number += 1;
+        State::Unpinned(self.next_number - 1)
+    }
+
     pub fn unpin(&mut self, epoch: Epoch) {
         self.pinned.remove(&epoch);
     }
 
     /// The first gap that reaches into `range`.
-    pub fn first_in(&self, at: Option<Epoch>, range: Range<&[u8]>) -> Option<Stretch> {
-        let Some(epoch) = at else { return self.newest.first_in(range, u64::MAX) };
+    pub fn first_in(&self, state: State, range: Range<&[u8]>) -> Option<Stretch> {
+        let epoch = match state {
+            State::Unpinned(number) => return self.newest.first_in(range, number),
+            State::Pinned(epoch) => epoch,
+        };
         let (number, own) = self.pinned.get(&epoch)?;
         let own = own.first_in(range.clone(), *number);
         let end = own.as_ref().map_or(range.end, |own| &own.start);
@@ -140,6 +170,22 @@ impl Gaps {
         }
         let of_newest = self.pending.iter_mut().filter(|pending| pending.survey.at.is_none());
         of_newest.for_each(|pending| pending.note(batch));
+    }
+
+    /// Asks for a survey of the newest state too, or every later snapshot would need its own.
+    pub fn want(&mut self, at: Option<Epoch>, range: Range<&[u8]>) {
+        for at in at.into_iter().map(Some).chain([None]) {
+            let survey = Survey { at, range: range.start.to_vec()..range.end.to_vec() };
+            if self.wanted.len() < MOST_SURVEYS && !self.wanted.contains(&survey) {
+                self.wanted.push(survey);
+            }
+        }
+    }
+
+    pub fn take_wanted(&mut self) -> Vec<Survey> {
+        let mut wanted = std::mem::take(&mut self.wanted);
+        wanted.retain(|survey| survey.at.is_none_or(|epoch| self.pinned.contains_key(&epoch)));
+        wanted
     }
 
     pub fn is_idle(&self) -> bool {

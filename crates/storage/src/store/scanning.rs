@@ -4,13 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use ledgerline_protocol::{Epoch, limits};
-use ledgerline_replica::{ROW_WORK_BYTES, Scanned, Visit};
+use ledgerline_protocol::limits;
+use ledgerline_replica::{ROW_WORK_BYTES, Scanned, Snapshot, Visit};
 use rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
 use rocksdb::{ErrorKind, ReadOptions};
 
 use super::batch::{Batch, scan_through};
-use super::gaps::{JUMP_ROWS, Stretch, Survey};
+use super::gaps::{JUMP_ROWS, State, Stretch, Survey};
 use super::{Database, View};
 
 /// A scan that has passed more rows than this, beside those that it found, asks for a survey.
@@ -50,13 +50,13 @@ impl Database {
     /// Calls `visit` with each stretch of `range` that lies between the known gaps.
     fn between_gaps(
         &self,
-        at: Option<Epoch>,
+        state: State,
         range: Range<&[u8]>,
         mut visit: impl FnMut(Range<&[u8]>) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
         let mut from = range.start.to_vec();
         while *from < *range.end {
-            let Some(gap) = self.gaps().first_in(at, &from..range.end) else {
+            let Some(gap) = self.gaps().first_in(state, &from..range.end) else {
                 return visit(&from..range.end);
             };
             if from < gap.start {
@@ -104,19 +104,18 @@ impl Database {
         ending.unwrap_or(ControlFlow::Break(()))
     }
 
-    /// Also says whether a survey is called for. It then keeps the gaps that it has passed, since the next scan may come first.
+    /// It asks for a survey if that is called for, and then gives the gaps that it has passed.
     pub(super) fn scan_within(
         &self,
-        (at, waiting): (Option<Epoch>, &[Arc<Batch>]),
+        (state, waiting): (State, &[Arc<Batch>]),
         options: impl Fn() -> ReadOptions,
         range: Range<&[u8]>,
         most_bytes: usize,
         visit: &mut Visit<'_>,
-    ) -> (Scanned, bool) {
+    ) -> (Scanned, Option<Vec<(Stretch, usize)>>) {
         let (rows, value_bytes, is_cut_short) = (Cell::new(0), Cell::new(0), Cell::new(false));
         let work_bytes = || rows.get() * ROW_WORK_BYTES + value_bytes.get();
-        // Gaps must not overlap, so only one search may be under way. Surveys are begun by this thread.
-        let (is_alone, found) = (self.gaps().is_idle(), RefCell::new(Vec::new()));
+        let found = RefCell::new(Vec::new());
         let stretch = |range: Range<&[u8]>, visit: &mut Visit<'_>| {
             let mut options = options();
             let bytes_left = most_bytes.saturating_sub(work_bytes());
@@ -140,21 +139,46 @@ impl Database {
             })
         };
         let base = |range: Range<&[u8]>, visit: &mut Visit<'_>| {
-            self.between_gaps(at, range, |range| stretch(range, visit))
+            self.between_gaps(state, range, |range| stretch(range, visit))
         };
         if self.failure.get().is_none() {
             let _ = scan_through(waiting, &base, range.clone(), visit);
         }
         let scanned = Scanned { work_bytes: work_bytes(), is_cut_short: is_cut_short.get() };
         let wants_survey = scanned.is_cut_short || rows.get() > SURVEYED_FROM_ROWS;
-        if wants_survey && is_alone {
-            let (survey, mut gaps) =
-                (Survey { at, range: range.start.to_vec()..range.end.to_vec() }, self.gaps());
-            if gaps.begin(&survey, waiting.iter().map(|batch| &**batch)) {
-                gaps.finish(&survey, found.take());
-            }
+        if wants_survey {
+            self.gaps().want(state.epoch(), range);
         }
-        (scanned, wants_survey)
+        (scanned, wants_survey.then(|| found.take()))
+    }
+}
+
+/// One state of the store, for a job.
+pub(super) struct Lent(pub Arc<View>, pub State);
+
+impl Snapshot for Lent {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(key)
+    }
+
+    fn fetch(&self, keys: Vec<Vec<u8>>, room_bytes: usize) -> Vec<(usize, Option<Vec<u8>>)> {
+        self.0.fetch(keys, room_bytes)
+    }
+
+    /// It goes through much that no one will ask for again.
+    fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
+        self.0.scan_with(false, from..before, visit);
+    }
+
+    fn scan_within(
+        &self,
+        range: Range<&[u8]>,
+        most_bytes: usize,
+        visit: &mut Visit<'_>,
+    ) -> Scanned {
+        let Lent(view, state) = self;
+        let (database, options) = (view.frozen.borrow_owner(), || view.options(true));
+        database.scan_within((*state, &view.waiting), options, range, most_bytes, visit).0
     }
 }
 
@@ -162,7 +186,7 @@ impl View {
     /// Finds the gaps in what RocksDB has, from the start of a range to beyond its first page.
     pub(super) fn survey(&self, Survey { at, range }: &Survey) -> Vec<(Stretch, usize)> {
         let (database, mut found, mut rows, mut bytes) = (self.frozen.borrow_owner(), vec![], 0, 0);
-        let _ = database.between_gaps(*at, &range.start..&range.end, |stretch| {
+        let _ = database.between_gaps(State::at(*at), &range.start..&range.end, |stretch| {
             let mut from = stretch.start.to_vec();
             database.iterate(self.options(false), stretch.clone(), |passed, stop| {
                 note_gap(&mut found, &mut from, &stretch, (passed, &stop));

@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::{Change, Store, StoreError};
+use ledgerline_replica::{Change, Snapshot, Store, StoreError};
 use ledgerline_storage::RocksStore;
 use proptest::prelude::*;
 use rand::rngs::StdRng;
@@ -302,7 +302,14 @@ fn a_row_that_was_altered_or_moved_or_added_under_sound_checksums_is_damage() {
     ];
     let reads: [Read; 4] = [
         |store| store.get(None, b"d250").iter().count(),
-        |store| store.fetch(vec![b"d250".into()], 1)().iter().flat_map(|(_, row)| row).count(),
+        |store| {
+            store
+                .snapshot(None)
+                .fetch(vec![b"d250".into()], 1)
+                .iter()
+                .flat_map(|(_, row)| row)
+                .count()
+        },
         |store| scan(store, Some(Epoch(1)), b"d250", b"e", 1).len(),
         |store| {
             let mut rows = 0;
@@ -378,11 +385,11 @@ fn rows_that_are_fetched_together_all_come_back_unless_they_outgrow_their_room()
     for count in [0, 1, 7, 255] {
         let expected = (0..count).rev().map(|row| (row % 2 == 0).then(|| vec![row; 1_000]));
         let keys = (0..count).rev().map(|row| vec![row]).collect();
-        let mut rows = store.fetch(keys, usize::MAX)();
+        let mut rows = store.snapshot(None).fetch(keys, usize::MAX);
         rows.sort();
         assert_eq!(rows, Vec::from_iter(expected.enumerate()));
     }
-    assert!((10..30).contains(&store.fetch(vec![vec![0]; 255], 10_000)().len()));
+    assert!((10..30).contains(&store.snapshot(None).fetch(vec![vec![0]; 255], 10_000).len()));
 }
 
 #[test]
@@ -488,6 +495,37 @@ fn deleted_rows_cut_a_scan_short_only_until_the_store_has_found_a_way_past_them(
     assert_eq!(scan_within(&store, Some(Epoch(3)), all(), MOST_BYTES).unwrap().len(), 5);
     assert_eq!(scan_within(&store, Some(Epoch(2)), all(), MOST_BYTES).unwrap(), left);
     assert_eq!(scan_within(&store, Some(Epoch(1)), all(), usize::MAX).unwrap().len(), 100_001);
+}
+
+/// The keys in a range of a job's snapshot, unless it is cut short.
+fn scan_lent(
+    snapshot: &dyn Snapshot,
+    range: Range<&[u8]>,
+    most_bytes: usize,
+) -> Option<Vec<Vec<u8>>> {
+    let mut keys = Vec::new();
+    let scanned = snapshot.scan_within(range, most_bytes, &mut |key, _| {
+        keys.push(key.to_vec());
+        ControlFlow::Continue(())
+    });
+    (!scanned.is_cut_short).then_some(keys)
+}
+
+#[test]
+fn so_it_is_for_a_jobs_snapshots_and_an_earlier_one_jumps_nothing_that_it_has() {
+    let directory = TempDir::new().unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
+    store.write((0..100_000).map(|number| put(numbered(number), "")).collect());
+    make_durable(&mut store, 1);
+    store.unpin(Epoch(1));
+    let earlier = store.snapshot(None);
+    store.write((1..100_000).map(|number| Change::Delete { key: numbered(number) }).collect());
+    make_durable(&mut store, 2);
+    let scan_now = || scan_lent(&*store.snapshot(None), b"q"..b"r", 256 << 10);
+    assert_eq!(scan_now(), None);
+    eventually(|| scan_now().is_some());
+    assert_eq!(scan_now().unwrap(), [numbered(0)]);
+    assert_eq!(scan_lent(&*earlier, b"q"..b"r", usize::MAX).unwrap().len(), 100_000);
 }
 
 /// The next may come at once, and be capped for what the first has cost.

@@ -172,6 +172,7 @@ fn hardware(dice: &mut Dice, seed: u64) -> Hardware {
         background_read: ms([0, 0, 3, 30][(seed % 4) as usize]),
         sealing: ms([0, 1, 10, 60, 300][(seed % 5) as usize]),
         reading: ms([0, 1, 10][(seed % 3) as usize]),
+        spare: None,
     }
 }
 

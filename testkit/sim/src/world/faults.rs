@@ -89,6 +89,24 @@ impl World {
         self.set_paused(replica, false);
     }
 
+    /// Its readers go on working, but it hears nothing from them.
+    pub fn hold_reports(&mut self, replica: ReplicaId) {
+        let process = self.node_mut(replica).process.as_mut().expect("it is running");
+        process.planes.held_reports.get_or_insert_default();
+    }
+
+    pub fn held_reports(&self, replica: ReplicaId) -> usize {
+        let process = self.node(replica).process.as_ref().expect("it is running");
+        process.planes.held_reports.as_ref().map_or(0, Vec::len)
+    }
+
+    pub fn release_reports(&mut self, replica: ReplicaId) {
+        let now = self.now;
+        let node = self.node_mut(replica);
+        node.process.as_mut().expect("it is running").planes.release_reports(now);
+        node.set_alarm(now);
+    }
+
     fn set_paused(&mut self, replica: ReplicaId, paused: bool) {
         let now = self.now;
         let node = self.node_mut(replica);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::{Change, Fetch, Scanned, Snapshot, Space, Store, StoreError, Visit};
+use ledgerline_replica::{Change, Newest, Scanned, Snapshot, Space, Store, StoreError, Visit};
 use ledgerline_sim::MemoryStore;
 // It takes the place of the system's allocator, as in a server.
 use mimalloc as _;
@@ -78,7 +78,20 @@ macro_rules! metered {
     )*};
 }
 
+struct MeteredRows(Arc<dyn Newest>);
+
+impl Newest for MeteredRows {
+    metered! {
+        get(key: &[u8]) -> Option<Vec<u8>>;
+        lacks(key: &[u8]) -> bool;
+    }
+}
+
 impl Store for MeteredStore {
+    fn newest(&self) -> Arc<dyn Newest> {
+        Arc::new(MeteredRows(self.0.newest()))
+    }
+
     fn leave_seed(&mut self, _: ledgerline_protocol::ShardId, _: Epoch) -> bool {
         unreachable!("no shard is split here")
     }
@@ -88,7 +101,6 @@ impl Store for MeteredStore {
         scan(at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
         scan_within(at: Option<Epoch>, range: Range<&[u8]>, most: usize, visit: &mut Visit<'_>) -> Scanned;
         is_cold() -> bool;
-        fetch(keys: Vec<Vec<u8>>, room_bytes: usize) -> Fetch;
         snapshot(at: Option<Epoch>) -> Arc<dyn Snapshot>;
         is_behind() -> bool;
         space() -> Space;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use ledgerline_commit::Goal;
 use ledgerline_protocol::{
-    Charter, Check, Decision, Draft, Epoch, FeedQuery, Key, Party, Place, Version, Write,
+    Charter, Check, Decision, Draft, Epoch, FeedQuery, Key, KeyRange, Party, Place, Version, Write,
 };
 use ledgerline_sim::{later_key, replica};
 
@@ -95,6 +95,29 @@ fn what_was_in_flight_ends_and_a_read_that_was_waiting_for_it_is_refused() {
     world.settle();
     assert_eq!(world.outcome(&held.header), Some(Decision::Commit));
     let mut replies = world.inbox(raw(VICTIM)).iter().filter_map(Packet::reply);
+    assert!(!replies.any(|it| matches!(it, Reply::Answer { .. })));
+}
+
+#[test]
+fn so_is_one_that_was_waiting_for_a_reader() {
+    let (mut world, slow) = (World::new(setup(1)), replica(0, 0));
+    let key = key_in(&world, FIRST, "any");
+    let range = KeyRange::prefix(&key[..=key.rfind('/').unwrap()]).into();
+    let query = Query { target: Target::Range { range, limit: 10 }, at: None };
+    world.hold_reports(slow);
+    world.send(raw(VICTIM), slow, Request::Read { tag: 9, query, full: true });
+    world.run_until(|world| world.held_reports(slow) > 0);
+
+    freeze(&mut world, VICTIM, FIRST);
+    world.release_reports(slow);
+    world.settle();
+    let mut replies = world.inbox(raw(VICTIM)).iter().filter_map(Packet::reply);
+    let frozen = Refusal::Denied(Violation::Frozen);
+    assert!(
+        replies
+            .clone()
+            .any(|it| matches!(it, Reply::Refused { refusal, .. } if *refusal == frozen))
+    );
     assert!(!replies.any(|it| matches!(it, Reply::Answer { .. })));
 }
 

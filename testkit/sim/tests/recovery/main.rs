@@ -42,6 +42,7 @@ mod sealing;
 mod short_chains;
 mod slow_flushes;
 mod slow_pages;
+mod slow_readers;
 mod slow_sealers;
 mod snapshots;
 mod starting;

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     Stamp, Step, TableTerms, Target, Timestamp, Value, Version, Violation, Write, limits,
     scan_version,
 };
-use ledgerline_replica::Event;
+use ledgerline_replica::{Event, Spare};
 use ledgerline_sim::{Fate, Hardware, Rule, Setup, World, ms, raw};
 
 use crate::script::*;
@@ -405,7 +405,7 @@ fn work_that_takes_longer_than_its_price_is_put_off_and_others_go_before_it() {
 /// They read little, but the stopwatch says that each takes 50 ms.
 #[test]
 fn once_large_requests_have_had_half_of_the_time_only_small_ones_are_served() {
-    let hardware = Hardware { job: ms(50), ..Hardware::default() };
+    let hardware = Hardware { job: ms(50), spare: Some(Spare::Nothing), ..Hardware::default() };
     let mut world = World::new(Setup { hardware, members: 20, ..Setup::default() });
     let large = Write::Put(Value::from(vec![0; limits::VALUE_BYTES]));
     (0..2).for_each(|it| _ = world.run(ATTACKER, writing([key(it)].into_iter(), &large)));
@@ -421,14 +421,46 @@ fn once_large_requests_have_had_half_of_the_time_only_small_ones_are_served() {
     assert!(!is_throttled(&flood(&mut world, vec![(RIVAL, first_row())])[0]));
 }
 
+/// A reader's are counted by what they read, which is 4 ms for each of these.
+#[test]
+fn and_so_it_is_when_readers_serve_them() {
+    let hardware = Hardware { spare: Some(Spare::ForAllReads), ..Hardware::default() };
+    let mut world = World::new(Setup { hardware, members: 110, ..Setup::default() });
+    let large = Write::Put(Value::from(vec![0; limits::VALUE_BYTES]));
+    (0..2).for_each(|it| _ = world.run(ATTACKER, writing([key(it)].into_iter(), &large)));
+    world.run(HONEST, draft([], [("rec/r0/small/1", put(""))]));
+    world.run_until_sealed(world.now());
+    let target = Target::Range { range: KeyRange::prefix("rec/r0/small/").into(), limit: 9 };
+    let small = Request::Read { tag: 0, query: Query { target, at: None }, full: true };
+    let crowd = (8..108).map(|member| (MemberId(member), first_row()));
+    let replies = flood(&mut world, crowd.chain([(MemberId(109), small)]).collect());
+    let served = replies[..100].iter().filter(|reply| !is_throttled(reply)).count();
+    assert!((1..20).contains(&served) && !is_throttled(&replies[100]), "{served} were served");
+    world.run_for(ms(200));
+    assert!(!is_throttled(&flood(&mut world, vec![(RIVAL, first_row())])[0]));
+}
+
 #[test]
 fn one_member_cannot_have_the_jobs_of_others_capped() {
-    let (mut world, _) = one_shard();
+    // About 4 would take all the time that large jobs may have at once, and one member may have half of that.
+    let [_, parts] = large_jobs_beside_a_rival(Spare::Nothing);
+    assert!(parts < 3, "{parts} were served");
+    // Readers find out under the cap that a read is large, which uses up its budget sooner. The whole is no more.
+    let served = large_jobs_beside_a_rival(Spare::ForAllReads);
+    assert!(served.iter().sum::<usize>() < 12, "{served:?} were served");
+}
+
+/// How many of one member's large reads are served, and then of its parts. A rival's part must be.
+fn large_jobs_beside_a_rival(spare: Spare) -> [usize; 2] {
+    let hardware = Hardware { spare: Some(spare), ..Hardware::default() };
+    let mut world = World::new(Setup { hardware, ..Setup::default() });
     let large = Write::Put(Value::from(vec![0; limits::VALUE_BYTES]));
     (0..2).for_each(|it| _ = world.run(ATTACKER, writing([key(it)].into_iter(), &large)));
     world.run_until_sealed(world.now());
     let replies = flood(&mut world, vec![(ATTACKER, first_row()); 200]);
     assert!(is_throttled(&replies[199]));
+    let served = |replies: &[Response]| replies.iter().filter(|it| !is_throttled(it)).count();
+    let reads = served(&replies);
     let scan = Scan { range: KeyRange::prefix(PREFIX), version: scan_version(&[]) };
     let scans = Draft { scans: vec![scan], ..Draft::default() };
     let ts = world.now() - ms(2);
@@ -436,14 +468,12 @@ fn one_member_cannot_have_the_jobs_of_others_capped() {
     let mut requests = Vec::from_iter(parts);
     requests.push((RIVAL, prepare(&world.build_at(RIVAL, &scans, ts + ms(1)))));
     let replies = flood(&mut world, requests);
-    // About 4 would take all the time that large jobs may have at once, and one member may have half of that.
-    let served = replies[..200].iter().filter(|it| !is_throttled(it)).count();
-    assert!(served < 3, "{served} were served");
     assert!(
         matches!(&replies[199..], [last, No(Some(Reason::StaleRead))] if is_throttled(last)),
         "{:?}",
         &replies[199..]
     );
+    [reads, served(&replies[..200])]
 }
 
 /// A restart has emptied the cache, and the version of each record lies beside its document.

@@ -34,30 +34,18 @@ fn a_scan_sees_every_change_since_the_last() {
     assert_eq!(scan(&table), ["b/1", "b/2"]);
 }
 
-/// The keys in use drift, the ring turns several times, and each slot's three targets come and go apart.
+/// The keys in use drift, and each slot's two targets come and go apart.
 #[test]
-fn a_key_has_its_lock_its_last_write_and_its_last_row_or_none_and_void_slots_do_not_pile_up() {
-    let (mut table, mut hits) = (KeyTable::default(), 0);
-    let (mut rows, mut locks, mut writes) = (HashMap::new(), HashMap::new(), HashMap::new());
+fn a_key_has_its_lock_and_its_last_write_and_void_slots_do_not_pile_up() {
+    let mut table = KeyTable::default();
+    let (mut locks, mut writes) = (HashMap::new(), HashMap::new());
     for step in 0..2_000_000_u64 {
         let draw = |what: u8, below: u64| FixedState::default().hash_one((step, what)) % below;
         let key = |what| Key::from(format!("a/{}", step + draw(what, 20_000)));
-        let row =
-            Some(step.to_le_bytes().repeat(1 + draw(1, 16) as usize)).filter(|_| draw(2, 8) > 0);
-        table.keep_row(bytes(&key(0)), row.as_deref(), Need::Whole);
-        assert_eq!(table.with_row(&key(0), Need::Whole, |it| it == row.as_deref()), Some(true));
-        rows.insert(key(0), row);
-
         let (other, epoch) = (key(3), Epoch(2 + step / 4_000));
-        let check = |found: Option<&[u8]>| assert_eq!(found, rows[&other].as_deref());
-        hits += usize::from(table.with_row(&other, Need::Whole, check).is_some());
         assert_eq!(table.on(&other).is_some(), locks.contains_key(&other));
         assert_eq!(table.last_write(&other), writes.get(&other));
         match draw(4, 16) {
-            0 => {
-                table.forget_row(bytes(&other));
-                rows.remove(&other);
-            }
             1..4 => _ = locks.entry(other).or_insert_with_key(|key| lock(&mut table, key)),
             4..8 => {
                 let stamp = Stamp { ts: Timestamp(step), ..Stamp::default() };
@@ -69,17 +57,11 @@ fn a_key_has_its_lock_its_last_write_and_its_last_row_or_none_and_void_slots_do_
         }
         if step % 5_000 == 0 {
             locks.drain().for_each(|(key, handle)| unlock(&mut table, &key, handle));
-            table.age_rows();
             table.forget_writes_of(..epoch - 1);
             writes.retain(|_, write| write.epoch() >= epoch - 1);
         }
-        if step == 802_000 {
-            table.forget_rows();
-            rows.clear();
-        }
     }
-    assert!(hits > 600_000, "{hits}");
-    assert!(table.slots.borrow().capacity() < 500_000);
+    assert!(table.slots.capacity() < 50_000);
 }
 
 /// Writes come late and twice, as a copy's do, and scans come between them.

@@ -1,3 +1,4 @@
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::{KeyRange, Timestamp};
@@ -5,6 +6,7 @@ use ledgerline_protocol::{KeyRange, Timestamp};
 use super::*;
 use crate::io::StoreError;
 use crate::state::map_store::Map;
+use crate::state::ranges::Listed;
 
 const ADDS_IN_AN_EPOCH: u64 = 20_000;
 const EPOCHS: u64 = 30;
@@ -26,7 +28,7 @@ fn advance(ledger: &mut Ledger<Map>, oldest: u64, in_memory: u64) {
 
 /// Every add is to a new counter. The older watermark stays where the hold-up began.
 fn after_a_hold_up(is_restart: bool) -> Ledger<Map> {
-    let mut ledger = Ledger::open(Map::default());
+    let mut ledger = Ledger::open(Map::default(), 0);
     for epoch in 1..=EPOCHS {
         advance(&mut ledger, 0, if is_restart { EPOCHS } else { epoch } - 1);
         let numbers = (epoch - 1) * ADDS_IN_AN_EPOCH..epoch * ADDS_IN_AN_EPOCH;
@@ -54,16 +56,16 @@ fn yet_each_can_be_held_against_its_last_add() {
 #[test]
 fn a_last_add_is_not_lost_or_set_back_unseen() {
     for is_set_back in [false, true] {
-        let mut ledger = Ledger::open(Map::default());
+        let mut ledger = Ledger::open(Map::default(), 0);
         advance(&mut ledger, 0, 2);
         ledger.note_written([(counter(0), write(1, Effect::Added))]);
-        let earlier = ledger.store.0.clone();
+        let earlier = ledger.store.rows().clone();
         // A copy that begins again repeats its writes.
         for epoch in [2, 1] {
             ledger.note_written([(counter(0), write(epoch, Effect::Added))]);
         }
         assert_eq!(ledger.last_add(&counter(0)).unwrap().epoch, Epoch(2));
-        ledger.store.0 = if is_set_back { earlier } else { BTreeMap::new() };
+        *ledger.store.rows() = if is_set_back { earlier } else { BTreeMap::new() };
         ledger.counter_to_add_to(&counter(0));
         assert_eq!(ledger.check(), Err(StoreError::LostScratch));
     }
@@ -75,7 +77,7 @@ fn a_key_or_a_range_is_held_against_the_last_write_wherever_that_lies() {
     let (key, range) = (Key::from("rec/r0/g/x"), KeyRange::prefix("rec/r0/g/"));
     for effects in [[Effect::Put, Effect::Deleted], [Effect::Deleted, Effect::Put]] {
         for (in_memory, watermark) in (0..4).flat_map(|it| (0..=it).map(move |other| (it, other))) {
-            let mut ledger = Ledger::open(Map::default());
+            let mut ledger = Ledger::open(Map::default(), 0);
             // A copy that begins again repeats its writes.
             for (epoch, effect) in [1, 2].into_iter().zip(effects).cycle().take(4) {
                 advance(&mut ledger, 0, in_memory);
@@ -88,7 +90,7 @@ fn a_key_or_a_range_is_held_against_the_last_write_wherever_that_lies() {
             let empty = Found {
                 owned: ledgerline_protocol::Owned::ALL,
                 range: &range,
-                records: Vec::new(),
+                listed: Cow::Owned(Listed { records: Vec::new(), more: false, still_holds: true }),
             };
             let expected = effects[1] == Effect::Deleted || watermark >= 2;
             let shown = [shows(std::slice::from_ref(&key), &[]), shows(&[], &[empty])];
@@ -104,5 +106,5 @@ fn an_old_watermark_reads_little_however_long_the_hold_up_and_its_rows_go_with_i
     let (keys, little) = ([counter(0)], Reach::within(32 << 10, 1));
     assert!(!ledger.shows_writes_after(Epoch(0), keys.iter(), &[], little).unwrap());
     advance(&mut ledger, EPOCHS, EPOCHS);
-    assert!(ledger.store().0.is_empty());
+    assert!(ledger.store().rows().is_empty());
 }

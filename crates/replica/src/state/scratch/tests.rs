@@ -46,7 +46,7 @@ struct Model {
 
 impl Model {
     fn after(steps: u64, most_memory_bytes: usize, mut look: impl FnMut(&Model, u64)) -> Model {
-        let mut model = Model { ledger: Ledger::open(Map::default()), rows: ScratchRows::new() };
+        let mut model = Model { ledger: Ledger::open(Map::default(), 0), rows: ScratchRows::new() };
         model.ledger.scratch.most_memory_bytes = most_memory_bytes;
         for step in 0..steps {
             let draws = (0..draw(step, 0) as u8 % 16).map(|it| draw(step, 1 + it));
@@ -83,14 +83,15 @@ fn a_sound_store_reads_as_a_map_in_any_amount_of_memory() {
 fn no_row_is_lost_or_brought_back_or_exchanged_unseen() {
     for case in 0..600 {
         let memory_bytes = [MEMORY_BYTES, LITTLE_MEMORY_BYTES][case as usize % 2];
-        let Model { mut ledger, rows } = Model::after(200 + case % 7, memory_bytes, |_, _| {});
+        let Model { ledger, rows } = Model::after(200 + case % 7, memory_bytes, |_, _| {});
         let victim = rows.keys().nth(draw(case, 30) as usize % rows.len()).unwrap();
-        let stored = &mut ledger.store.0;
+        let mut stored = ledger.store.rows();
         match case % 3 {
             0 => drop(stored.remove(victim)),
             1 => drop(stored.entry(name(draw(case, 31))).or_default()),
             _ => stored.get_mut(victim).unwrap().iter_mut().for_each(|byte| *byte = !*byte),
         }
+        drop(stored);
         let (found, _) = rows_in(&ledger, &everything());
         assert!(found.iter().all(|(name, value)| rows.get(name) == Some(value)));
         let expected = if found == rows { Ok(()) } else { Err(StoreError::LostScratch) };
@@ -101,10 +102,10 @@ fn no_row_is_lost_or_brought_back_or_exchanged_unseen() {
 /// Or the new sums would vouch for what is left.
 #[test]
 fn a_loss_is_not_forgotten_when_its_span_is_cut() {
-    let mut ledger = Ledger::open(Map::default());
+    let mut ledger = Ledger::open(Map::default(), 0);
     let row = |number: u8| ScratchRows::from([(vec![SPACE, number], vec![0; 100])]);
     ledger.put_scratch(&row(0));
-    ledger.store.0.remove(&[SPACE, 0][..]);
+    ledger.store.rows().remove(&[SPACE, 0][..]);
     (1..100).for_each(|number| ledger.put_scratch(&row(number)));
     assert_eq!(ledger.check(), Err(StoreError::LostScratch));
 }

@@ -135,7 +135,7 @@ impl Model {
 #[test]
 fn commits_that_come_late_and_are_spilled_and_sealed_read_as_they_would_from_a_list() {
     let (unsealed, sealed, sealed_through) = Default::default();
-    let ledger = Ledger::open(Map::default());
+    let ledger = Ledger::open(Map::default(), 0);
     let mut model = Model { ledger, unsealed, sealed, sealed_through };
     for step in 0..100_000_u64 {
         let draw = |what: u8| FixedState::default().hash_one((step, what));

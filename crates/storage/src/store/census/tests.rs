@@ -44,8 +44,7 @@ fn filled() -> TempDir {
 
 fn assert_holds(store: &RocksStore, numbers: impl Iterator<Item = u32> + Clone) {
     assert!(numbers.clone().all(|number| store.get(None, &key(number)).is_some()));
-    let fetched = store.fetch(numbers.clone().map(key).collect(), usize::MAX)();
-    assert_eq!(fetched.iter().flat_map(|(_, row)| row).count(), numbers.count());
+    assert!(!numbers.into_iter().any(|number| store.newest().lacks(&key(number))));
 }
 
 fn answers_from_memory(store: &RocksStore) -> bool {

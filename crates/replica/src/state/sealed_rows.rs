@@ -1,0 +1,88 @@
+//! The newest rows of the store's data, through the [cache](RowCache), for any thread.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{Epoch, Key};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use super::row_cache::RowCache;
+use super::schema::{self, Need};
+use crate::io::{Change, Newest};
+
+/// How far the store had come when someone began to read it. A row may be newer than that, but not older.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct AsOf {
+    /// It had all of this epoch.
+    pub(super) applied: Epoch,
+    /// How often its data had been changed other than by applying an epoch.
+    pub(super) copies: u64,
+}
+
+pub(crate) struct SealedRows {
+    pub(super) cache: RowCache,
+    store: Arc<dyn Newest>,
+    as_of: Mutex<AsOf>,
+}
+
+/// The name of a key's row.
+fn name_of(key: &Key) -> SmallVec<[u8; 128]> {
+    let mut name = SmallVec::from_slice(&[schema::DATA]);
+    name.extend_from_slice(key.as_str().as_bytes());
+    name
+}
+
+impl SealedRows {
+    pub(super) fn new(store: Arc<dyn Newest>, seed: u64) -> SealedRows {
+        SealedRows { cache: RowCache::new(seed), store, as_of: Mutex::default() }
+    }
+
+    pub(super) fn as_of(&self) -> AsOf {
+        *self.as_of.lock()
+    }
+
+    pub fn size_for(&self, memory_bytes: usize) {
+        self.cache.size_for(memory_bytes);
+    }
+
+    /// See [`warm`](super::warm).
+    pub fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        self.cache.warm(keys.map(|key| key.as_str().as_bytes()));
+    }
+
+    /// Has the store `write` a batch, which brings it as far `as_of` says.
+    pub(super) fn write(&self, batch: Vec<Change>, as_of: AsOf, write: impl FnOnce(Vec<Change>)) {
+        self.cache.write_through(batch, write);
+        *self.as_of.lock() = as_of;
+    }
+
+    /// Has a `look` at as much of a key's row as there is a `need` for, or at its absence, if that takes no disk.
+    pub fn peek<T>(
+        &self,
+        key: &Key,
+        need: Need,
+        mut look: impl FnMut(Option<&[u8]>) -> T,
+    ) -> Option<T> {
+        let cached = self.cache.peek(key.as_str().as_bytes(), need, &mut look);
+        cached.or_else(|| self.store.lacks(&name_of(key)).then(|| look(None)))
+    }
+
+    /// The same for any row. It also says how many bytes the store had to load, if it was asked.
+    pub fn with_row<T>(
+        &self,
+        key: &Key,
+        need: Need,
+        mut look: impl FnMut(Option<&[u8]>) -> T,
+    ) -> (T, Option<usize>) {
+        if let Some(seen) = self.peek(key, need, &mut look) {
+            return (seen, None);
+        }
+        let name = name_of(key);
+        // Over half of all rows are those of indexes, which are blank and nearly always scanned.
+        let row = match schema::is_looked_up(&name) {
+            true => self.cache.load(&name[1..], need, || self.store.get(&name)),
+            false => self.store.get(&name),
+        };
+        (look(row.as_deref()), Some(row.as_ref().map_or(0, Vec::len)))
+    }
+}
