@@ -28,6 +28,7 @@ pub const SCOPES: [(&str, &str); 5] = [
     (
         "read",
         "GET /v1/get, POST /v1/get-many, POST /v1/scan, POST /v1/list, GET /v1/snapshot, \
+         POST /v1/table, \
          POST /v1/outcome, POST /v1/receipt, GET /v1/provenance, POST /v1/verify, GET /v1/feed, \
          GET /harbor/story, GET /harbor/claims, GET /harbor/history, GET /fhir/Claim?no=1, \
          GET /fhir/ClaimResponse?no=1, GET /fhir/Claim/r0.a.m7.m0.1, \

@@ -68,6 +68,7 @@ fn requests() -> Vec<(String, Option<Value>)> {
         ("/v1/get-many", json!({ "keys": [letter] })),
         ("/v1/scan", json!({ "prefix": "once/r0/g/" })),
         ("/v1/list", json!({ "index": "status.by_payer", "leading": ["m0"] })),
+        ("/v1/table", json!({ "prefix": "once" })),
     ];
     posts.extend(
         ["/harbor/adjudicate", "/harbor/reverse", "/harbor/pay"].map(|it| (it, named.clone())),
