@@ -83,6 +83,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Two shards on machines of their own](two-shards.md)
 - [Shard verdicts on 96 machines](ninety-six-machines.md)
 - [Queueing over quota](queueing.md), which eases a collapse but does not end it
+- [Reports and one window](reports-and-one-window.md), in place of the client's estimates of a queue
 - [What feeds an overload](feeding-an-overload.md), and what a returning replica costs
 - [Earlier runs across machines](earlier-fleets.md)
 - [Verifying from tables, with arithmetic of our own](curve.md). *Gone,* for [libraries](libraries.md)

@@ -58,3 +58,5 @@ These still shed calls in the model, though no more than before:
 | commits take 700 ms | clients of 50 calls a second or fewer. A distance is at most 500 ms |
 | it jumps about between 200 and 700 ms | a client whose rate rises meanwhile loses most calls. One of 10 a second loses up to a third |
 | commits take 400 ms | a client that goes from 2 calls a second to 50 within 3 s of the change loses 115 of 2,600 |
+
+The estimators on this page have given way to [reports and one window](reports-and-one-window.md).

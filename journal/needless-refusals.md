@@ -130,3 +130,5 @@ it shares each write and each signed root among many calls. Small members cannot
 | died with its rule | `a_call_blames_what_took_most_of_its_time_and_not_what_came_last`. Its successor reverses one case: a call that loses a race and is then shed ends in a conflict |
 | moved with the target | In `gate.rs`, the bound on the limit beside slow commits is the target and 50, as it was. The longer route is 350 ms and not 200, for the same 150 round trips |
 | restaged | `retries_that_keep_coming_do_not_keep_a_new_call_in_line` marks its retries as such |
+
+The estimators on this page have given way to [reports and one window](reports-and-one-window.md).

@@ -81,3 +81,5 @@ the rate back in two runs of three, and is the one to pursue. It breaks the inva
 for longer by filling its backlog, and no attack has been run against it. Both still fall to between 900 and 4,900 a
 second early in the surge, probably because clients send far more than the quota before they see a queue. Replicas'
 reports of each member's delay are meant to end that.
+
+[Reports and one window](reports-and-one-window.md) takes up both.

@@ -61,3 +61,6 @@ where it saved 66. **On real processes it does not.** They save 54 to 58% of the
 No test shows the collapse that is left.
 
 `nor_does_it_with_other_seeds` is still expected to fail. Its figures are the same with the backlog and without, so the quota is not its cause.
+
+**With [reports and one window](../reports-and-one-window.md)** the collapse at a sixteenth of the quota is gone: the worst second of a surge saves 5,200 or more, where it saved 1,300.
+**Unknown outcomes are not.** Three of nine surges of two shards at the whole quota left 1, 3 and 9 unknown, each of about 290,000 calls. We did not trace them.

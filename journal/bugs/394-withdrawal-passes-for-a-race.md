@@ -1,6 +1,6 @@
 # 394. A short outage can be reported as a conflict
 
-**Open.** Nothing is saved either way, and the call can be retried. 445b97c2 does the same.
+**Fixed.** Nothing was saved either way, and the call could be retried. 445b97c2 did the same.
 
 **How it showed.** An independent check of the clients paused one of two shards for 2.3 to 2.8 s. Some calls on keys of their
 own ended as `Conflict`, where `Unavailable` was due.
@@ -9,7 +9,9 @@ own ended as `Conflict`, where `Unavailable` was due.
 then votes no as `Overtaken`. The client blames rivals for that, and goes on doing so if its next attempt runs out of time.
 
 **Why the client does not just blame the outage.** A replica that holds a part back behind real rivals is silent too, and
-answers the withdrawal in the same words. Those calls would end as outages beside a quorum. The fix is a reason of its own for
-a withdrawn part that was never judged, which changes the protocol. We have not tried it.
+answers the withdrawal in the same words. Those calls would end as outages beside a quorum.
 
-**Test.** `calls_on_keys_of_their_own_do_not_blame_rivals_for_a_shard_that_stood_still` is expected to fail.
+**Fix.** A withdrawn part gets `Overtaken` only if it was waiting for a key or a pause, and otherwise `Closed`. Every release
+reads that as lateness, so it needs no new level.
+
+**Test.** `calls_on_keys_of_their_own_do_not_blame_rivals_for_a_shard_that_stood_still`.

@@ -197,7 +197,8 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [168. Calls that each update two busy records often end as conflicts](168-two-busy-records.md) (**open**)
 - [169. A member on a narrow link could not save a large value, or many at once](169-narrow-uplink.md) (**open**)
 - [170. A member on a narrow link could not read a large value](170-narrow-downlink.md) (**open**)
-- [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md) (**open**)
+- [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md)
+- [520. Below level 3, a new delay passes for a queue](520-no-reports-below-level-3.md) (**open**)
 - [172. Python's calls to a healthy shard queued behind those to a shard that was down](172-one-queue-for-all-shards.md)
 - [173. Just after every replica restarts, or at a split, calls can be shed or end as unknown](173-shed-after-a-restart.md)
 - [174. A client whose clock had gained while it was idle got an unknown outcome](174-idle-clients-clock.md)
@@ -420,7 +421,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [391. Two mirrors did not take turns if PostgreSQL's default isolation was stricter](391-mirrors-under-repeatable-read.md)
 - [392. A replacement that took in a withdrawn late charge voided its twin](392-twin-of-a-withdrawn-late-charge.md)
 - [393. An erasure did not ask about an application's table that has one of Harbor's new names](393-own-table-with-a-later-name.md)
-- [394. A short outage can be reported as a conflict](394-withdrawal-passes-for-a-race.md) (**open**)
+- [394. A short outage can be reported as a conflict](394-withdrawal-passes-for-a-race.md)
 - [395. Large writes ran an outvoted replica's disk out, and it then exited at every start](395-large-writes-overrun-the-disk.md)
 - [396. A restore that was interrupted kept its share of the disk for good](396-interrupted-restore.md)
 - [397. After a reload and a lost keyring, a new claim that was garbled passed for lost](397-garbled-claim-passed-for-lost.md)

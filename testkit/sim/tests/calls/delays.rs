@@ -51,6 +51,15 @@ fn nor_once_the_route_has_become_longer() {
     assert_eq!(failed, 0, "bug 171: the distance is taken for a queue");
 }
 
+#[test]
+#[should_panic(expected = "bug 520:")]
+fn nor_at_a_level_that_has_no_reports() {
+    let world = World::new(Setup { level: Level::SECOND, ..Setup::default() });
+    let longer = Weather { latency: ms(100), ..Weather::default() };
+    let failed = failures(world, |world| world.set_weather(longer));
+    assert_eq!(failed, 0, "bug 520: the distance is taken for a queue");
+}
+
 /// Each then takes 300 ms to answer for a while, as one does whose caches are cold and whose machine is busy.
 #[test]
 fn nor_just_after_every_replica_has_restarted() {

@@ -92,6 +92,7 @@ fn nor_does_it_while_hostile_members_keep_their_backlogs_full() {
     assert!(surge(3, [KEYS; 2]) >= 170);
 }
 
+/// The other shard admits them all, and its finishers take half of its time.
 #[test]
 fn nor_if_their_parts_are_large_in_one_shard_and_small_in_the_other() {
     for junk in [[KEYS, 1], [1, KEYS]] {
