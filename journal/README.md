@@ -57,6 +57,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [What a signature costs to verify](verifying.md). *Gone:* our own equation, for [libraries](libraries.md)
 - [What the disk costs, and what was done about it](store-costs.md)
 - [What it costs to apply an epoch](applying-costs.md)
+- [The sealer, and jobs](sealer.md)
 - [How cheap the store can be on RocksDB](store-floor.md)
 - [A full disk, and a store that outgrows its upkeep](full-disk.md)
 - [Reading less, and taking turns at a hot record](remembering-records.md). *Gone:* express connections, for [batches](batches.md)
@@ -71,7 +72,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Finishing a transaction that names every shard](wide-transactions.md)
 - [What a liar's false starts cost its peers](false-starts.md)
 - [Less work for each part](less-for-each-part.md)
-- [One table of keys, and warming](key-table.md)
+- [One table of keys, and warming](key-table.md). *Gone:* cutting slices early, for [the sealer](sealer.md)
 - [The fleet, with five votes](five-vote-fleet.md)
 - [The order of locked keys](key-order.md). *Gone:* for [families](families.md)
 - [Families: a scan costs what it finds](families.md)

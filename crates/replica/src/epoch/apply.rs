@@ -1,7 +1,7 @@
 //! Moving a sealed epoch from memory into the store.
 //!
 //! The sealer makes [the batches](super::batches). What is left is to queue each in the store, and to forget its
-//! commits in the same step, so that they can always be read. That still looks at every key, so a tick does it at a
+//! commits in the same step, so that they can always be read. That still changes a slot for every key, so a tick does it at a
 //! pace, through `apply_for`. Replay has no one to keep waiting, and repeats `apply_next` until nothing is left.
 
 use std::ops::Range;
@@ -12,13 +12,12 @@ use ledgerline_protocol::{Epoch, Seal, Stamp};
 
 use super::Epochs;
 use super::batches::{STRIDE_SLICES, SliceBatch, Stride};
-use super::slices::{self, CutSlice, SLICE_TRANSACTIONS, Sliced};
+use super::slices::{CutSlice, SLICE_TRANSACTIONS, Sliced};
 use crate::context::Context;
 use crate::io::{Event, Plane, Ticket};
 use crate::safety::seal_rules::RUN_EPOCHS;
 use crate::safety::sign_gate::TOLERATED_LAG_EPOCHS;
-use crate::state::LastWrite;
-use crate::table::{Commit, Table};
+use crate::table::Table;
 
 /// A tick applies one more slice for every so many messages that it took in. A transaction brings at
 /// least two, so however long ticks get, the store is filled faster than transactions arrive.
@@ -108,24 +107,14 @@ pub(crate) fn check_chain(cx: &mut Context, seal: &Seal) -> bool {
     false
 }
 
-fn apply_slice(
-    cx: &mut Context,
-    table: &mut Table,
-    (slice, commits): (&CutSlice, &[Commit]),
-    batch: SliceBatch,
-) {
+fn apply_slice(cx: &mut Context, table: &mut Table, slice: &CutSlice, batch: SliceBatch) {
     if !batch.is_sound {
         cx.ledger.condemn("a row does not decode");
     }
+    cx.ledger.locks().warm(batch.counters.iter().map(|(key, _)| key));
     batch.counters.iter().for_each(|(key, row)| cx.ledger.check_counter(key, *row));
-    table.drop_commits(cx, &slice.stamps);
-    let epoch = cx.ledger.applied_or_applying();
-    cx.ledger.note_written(slices::by_key(&slice.writes).map(|writes| {
-        let last = writes[writes.len() - 1];
-        let write = LastWrite::of(epoch, &slice.stamps, last.by.into(), last.write(commits));
-        (&last.item(commits).key, write)
-    }));
-    cx.ledger.write_slice(batch.rows, batch.kept);
+    table.drop_commits(cx, &slice.stamps, batch.release);
+    cx.ledger.write_slice(batch.rows, &batch.staged, batch.kept);
 }
 
 impl Epochs {
@@ -187,7 +176,7 @@ impl Epochs {
             cx.events.note(Event::FurtherSlice);
         }
         let slice = &applying.sliced.slices[applying.stored];
-        apply_slice(cx, table, (slice, applying.sliced.commits_of(slice)), batch);
+        apply_slice(cx, table, slice, batch);
         if slice.has_many_rows {
             let share = slice.stamps.len() as f64 / f64::from(applying.seal.report.count);
             self.next_slice_at = self.next_slice_at + spread(cx).mul_f64(share);

@@ -10,9 +10,9 @@ use ledgerline_protocol::{Charter, Epoch, Key, Stamp, Version, Write, decode_sto
 
 use super::slices::{CutSlice, PlacedWrite, Sliced, by_key};
 use crate::context::Context;
-use crate::io::{Rows, Snapshot, SortedRows};
+use crate::io::{Rows, SortedRows};
 use crate::state::schema::{self, Stored};
-use crate::state::{Keeping, Kept};
+use crate::state::{Keeping, Kept, KeyHasher, LastWrite, OldRows, Release, Staged};
 use crate::table::Commit;
 
 /// Nearly always more than a write grows by on its way into a row and the history.
@@ -25,7 +25,9 @@ const STRIDE_BYTES: usize = 32 << 20;
 /// All that one slice writes.
 pub(super) struct SliceBatch {
     pub rows: SortedRows,
+    pub staged: Staged,
     pub kept: Kept,
+    pub release: Release,
     /// The counters that it took from the store, each with its last add there. They have yet to be checked.
     pub counters: Vec<(Key, Option<Stamp>)>,
     /// Whether each of those could be decoded.
@@ -38,11 +40,12 @@ pub(super) struct Stride {
     sliced: Arc<Sliced>,
     first: usize,
     charter: Arc<Charter>,
-    store: Arc<dyn Snapshot>,
+    old: OldRows,
+    hasher: KeyHasher,
     keeping: Keeping,
 }
 
-/// What the stride's earlier slices have done, which its snapshot lacks.
+/// What the stride's earlier slices have done, which the store lacks.
 #[derive(Default)]
 struct Earlier<'a> {
     counters: HashMap<&'a Key, Option<Stored>>,
@@ -53,8 +56,8 @@ impl Stride {
     /// The store must have all slices before the `first`.
     pub fn new(cx: &Context, sliced: Arc<Sliced>, first: usize) -> Stride {
         let (epoch, charter) = (cx.ledger.applied_or_applying(), cx.charter.clone());
-        let (store, keeping) = (cx.ledger.store().snapshot(None), cx.ledger.keeping());
-        Stride { epoch, sliced, first, charter, store, keeping }
+        let (old, hasher) = (cx.ledger.old_rows(), cx.ledger.locks().hasher());
+        Stride { epoch, sliced, first, charter, old, hasher, keeping: cx.ledger.keeping() }
     }
 
     pub fn run(mut self) -> Vec<SliceBatch> {
@@ -93,8 +96,19 @@ impl Stride {
         let replaced = firsts.filter(|first| !creates(commits, *first)).map(key_of);
         let replaced =
             replaced.filter(|key| !self.charter.is_index_row(key) && earlier.replaced.insert(key));
-        let kept = self.keeping.keep(&*self.store, &Vec::from_iter(replaced), &mut rows);
-        SliceBatch { rows: rows.sorted(), kept, counters, is_sound }
+        let kept = self.keeping.keep(&self.old, replaced, &mut rows);
+        let (staged, release) = (self.old.cache.stage(&rows), self.release(slice, commits));
+        SliceBatch { rows: rows.sorted(), staged, kept, release, counters, is_sound }
+    }
+
+    fn release(&self, slice: &CutSlice, commits: &[Commit]) -> Release {
+        let mut release = Release::new(&self.hasher, commits.iter().map(|it| &*it.part));
+        for last in by_key(&slice.writes).map(|writes| writes[writes.len() - 1]) {
+            let write =
+                LastWrite::of(self.epoch, &slice.stamps, last.by.into(), last.write(commits));
+            release.note_write((last.by.into(), last.item.into()), &last.item(commits).key, write);
+        }
+        release
     }
 
     /// Reads those that no earlier slice has.
@@ -105,13 +119,12 @@ impl Stride {
     ) -> (Vec<(Key, Option<Stamp>)>, bool) {
         let keys = Vec::from_iter(keys.filter(|key| !earlier.counters.contains_key(key)));
         let (mut found, mut is_sound) = (Vec::with_capacity(keys.len()), true);
-        let names = keys.iter().map(|key| schema::keyed(schema::DATA, key.as_str()));
-        for (place, row) in self.store.fetch(names.collect(), usize::MAX) {
-            let counter = row.as_deref().and_then(|row| decode_stored::<Stored>(row).ok());
+        self.old.look_at(keys.into_iter(), usize::MAX, |&key, row| {
+            let counter = row.and_then(|row| decode_stored::<Stored>(row).ok());
             is_sound &= counter.is_some() == row.is_some();
-            found.push((keys[place].clone(), counter.as_ref().map(Stored::stamp)));
-            earlier.counters.insert(keys[place], counter);
-        }
+            found.push((key.clone(), counter.as_ref().map(Stored::stamp)));
+            earlier.counters.insert(key, counter);
+        });
         (found, is_sound)
     }
 }

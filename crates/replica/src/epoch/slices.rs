@@ -21,7 +21,7 @@ const SLICE_BYTES: usize = 2 << 20;
 #[derive(Clone, Copy)]
 pub(super) struct PlacedWrite {
     pub by: u16,
-    item: u16,
+    pub item: u16,
     /// Whether the write before it has the same key.
     is_further: bool,
 }

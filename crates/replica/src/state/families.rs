@@ -107,6 +107,21 @@ impl<T> Run<T> {
         offset
     }
 
+    pub fn append(&mut self, other: &Run<T>)
+    where
+        T: Copy,
+    {
+        assert!(
+            self.len() + other.len() <= u16::MAX.into(),
+            "a full run takes no more than one slice"
+        );
+        let moved = |place: u32| place + self.keys.len() as u32;
+        self.notes.extend(
+            other.notes.iter().map(|(key, note)| (moved(key.start)..moved(key.end), *note)),
+        );
+        self.keys.push_str(&other.keys);
+    }
+
     fn key(&self, offset: u16) -> &str {
         self.at(offset).0
     }

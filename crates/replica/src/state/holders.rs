@@ -241,18 +241,26 @@ impl Holders {
         }
     }
 
-    /// Names each place that has become `void`, with the key whose locks may have been there.
-    pub fn remove(&mut self, &Handle(holder): &Handle, mut void: impl FnMut(&Self, &Key, Place)) {
-        let Holder { part, shares, .. } = self.holders.remove(holder as usize);
+    /// Names the place of each of its items' locks, and says whether that has become void.
+    pub fn remove(
+        &mut self,
+        &Handle(holder): &Handle,
+        mut left: impl FnMut(&Self, u16, Place, bool),
+    ) {
+        let Holder { part, mut shares, .. } = self.holders.remove(holder as usize);
         self.written.remove(holder);
-        for (item, number) in shares {
-            if self.shared.get(number as usize).is_some_and(|shared| shared.users == 0) {
-                self.shared.remove(number as usize);
-                void(self, &part.items[usize::from(item)].key, Place::Shared(number));
+        shares.sort_unstable();
+        let mut shares = shares.into_iter().peekable();
+        for item in 0..part.items.len() as u16 {
+            let Some((_, number)) = shares.next_if(|(shared, _)| *shared == item) else {
+                left(self, item, Place::Alone { holder, item }, true);
+                continue;
+            };
+            let is_void = self.shared.get(number as usize).is_none_or(|shared| shared.users == 0);
+            if is_void {
+                self.shared.try_remove(number as usize);
             }
-        }
-        for (Item { key, .. }, item) in part.items.iter().zip(0..) {
-            void(self, key, Place::Alone { holder, item });
+            left(self, item, Place::Shared(number), is_void);
         }
     }
 }

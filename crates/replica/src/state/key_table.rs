@@ -17,7 +17,8 @@ use ledgerline_protocol::{Epoch, Item, Key, KeyRange, Part, Stamp};
 use super::holders::{Handle, Holders, OnKey};
 use super::last_writes::LastWrites;
 use super::recent::LastWrite;
-use super::slots::{Position, Slot, Slots, Targets};
+use super::release::{Release, Use};
+use super::slots::{KeyHasher, Position, Slot, Slots, Targets};
 use super::warm::{Warming, warm};
 use crate::safety::vote_rules::Lock;
 
@@ -45,9 +46,17 @@ impl KeyTable {
 
     /// See [`warm`].
     pub fn warm<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
-        let slots = &self.slots;
-        let hashes = Warming::from_iter(keys.into_iter().map(|key| slots.hash(bytes(key))));
-        let found = Warming::from_iter(hashes.iter().filter_map(|hash| slots.guess(*hash)));
+        let hashes = Warming::from_iter(keys.into_iter().map(|key| self.slots.hash(bytes(key))));
+        self.warm_slots(hashes.into_iter());
+    }
+
+    /// The same, for a [release](Self::release).
+    pub fn warm_uses(&self, uses: &[Use]) {
+        self.warm_slots(uses.iter().map(|it| it.hash));
+    }
+
+    fn warm_slots(&self, hashes: impl Iterator<Item = u64>) {
+        let found = Warming::from_iter(hashes.filter_map(|hash| self.slots.guess(hash)));
         warm(found.iter().map(|slot| {
             let last_write = self.last_writes.write_at(slot.last_write).map_or(0, LastWrite::touch);
             last_write ^ slot.locks.map_or(0, |it| self.holders.touch(it))
@@ -77,8 +86,41 @@ impl KeyTable {
             _ => self.holders.change(handle, after),
         }
         if after == Lock::None {
-            self.leave(handle);
+            let hasher = self.hasher();
+            let hash = |item: usize| hasher.hash(bytes(&part.items[item].key));
+            self.leave(handle, |item| (hash(item), None));
         }
+        self.change_ranges(stamp, part, after);
+    }
+
+    pub fn hasher(&self) -> KeyHasher {
+        self.slots.hasher.clone()
+    }
+
+    /// Takes in a slice's writes, and says where they begin. No key has one until its writer is [released](Self::release).
+    pub(super) fn add_writes(&mut self, release: &Release) -> Position {
+        self.last_writes.append(&release.writes)
+    }
+
+    /// Takes away the lock of a commit that has these `uses`, and leaves its keys the `writes` that those name.
+    pub fn release(
+        &mut self,
+        (stamp, part, handle): (Stamp, &Part, &Handle),
+        uses: &[Use],
+        writes: Option<Position>,
+    ) {
+        self.holders.change(handle, Lock::None);
+        self.leave(handle, |item| {
+            let at = |(first, write): (Position, u16)| Position {
+                offset: first.offset + u32::from(write),
+                ..first
+            };
+            (uses[item].hash, writes.zip(uses[item].write).map(at))
+        });
+        self.change_ranges(stamp, part, Lock::None);
+    }
+
+    fn change_ranges(&mut self, stamp: Stamp, part: &Part, after: Lock) {
         for scan in &part.scans {
             let locks = self.ranges.entry(scan.range.prefix.clone()).or_default();
             locks.retain(|(range, other, _)| (range, *other) != (&scan.range, stamp));
@@ -100,11 +142,17 @@ impl KeyTable {
         handle
     }
 
-    fn leave(&mut self, handle: &Handle) {
+    /// It is told `about` each item: its key's hash, and any sealed write that it leaves there.
+    fn leave(&mut self, handle: &Handle, about: impl Fn(usize) -> (u64, Option<Position>)) {
         let KeyTable { slots, holders, last_writes, .. } = self;
-        holders.remove(handle, |holders, key, place| {
-            let targets = Targets(holders, last_writes);
-            slots.unlock(bytes(key), place, targets);
+        holders.remove(handle, |holders, item, place, is_void| {
+            let (hash, write) = about(item.into());
+            if is_void || write.is_some() {
+                slots.change(hash, place, Targets(holders, last_writes), |slot| {
+                    slot.locks.take_if(|_| is_void);
+                    write.into_iter().for_each(|write| slot.follow(write, last_writes));
+                });
+            }
         });
     }
 

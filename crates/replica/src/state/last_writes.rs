@@ -44,15 +44,29 @@ impl LastWrites {
     }
 
     pub fn push(&mut self, key: &str, write: LastWrite) -> Position {
-        let has_room =
-            |run: &Run<_>| run.len() < RUN_WRITES && epoch_of(run) == Some(write.epoch());
+        let (run, end) = self.open_run(Some(write.epoch()));
+        run.push(key, write);
+        end
+    }
+
+    /// Adds some `writes` of one epoch, end to end, and says where the first is.
+    pub fn append(&mut self, writes: &Run<LastWrite>) -> Position {
+        let (run, end) = self.open_run(epoch_of(writes));
+        run.append(writes);
+        end
+    }
+
+    /// One that has room for an epoch's writes, and its end.
+    fn open_run(&mut self, epoch: Option<Epoch>) -> (&mut Run<LastWrite>, Position) {
+        let has_room = |run: &Run<_>| run.len() < RUN_WRITES && epoch_of(run) == epoch;
         if !self.runs.back().is_some_and(has_room) {
             let longest = self.runs.iter().rev().take(2).max_by_key(|run| run.len());
             self.runs.push_back(longest.map(Run::successor).unwrap_or_default());
         }
         let buffer = self.gone + self.runs.len() as u32;
-        let offset = self.runs.back_mut().expect("one has room").push(key, write);
-        Position { buffer, offset: offset.into() }
+        let run = self.runs.back_mut().expect("one has room");
+        let offset = run.len() as u32;
+        (run, Position { buffer, offset })
     }
 
     /// Each put in a range that `is_last` for its key, in order.

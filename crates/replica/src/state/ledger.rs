@@ -19,13 +19,14 @@ use super::older_adds::OlderAdds;
 use super::ranges::{CutShort, Reach};
 use super::recent::Watermarks;
 use super::room::Room;
+use super::row_cache::Staged;
 use super::schema::{self, History, Metadata, Need, RecordRow, Stored};
 use super::scratch::{Scratch, ScratchRows};
 use super::sealed_rows::{AsOf, SealedRows};
 use super::subtotals::Subtotals;
 use super::undo::{Inherited, Undo};
 use super::words::Claim;
-use crate::io::{Change, Store, StoreError};
+use crate::io::{Change, SortedRows, Store, StoreError};
 
 /// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
 /// thousands pass in a second, and a peer that is catching up must still find the one it heard of.
@@ -357,14 +358,16 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// Writes the batch together with the metadata, and keeps its data at hand.
     pub fn write(&mut self, mut batch: Vec<Change>) {
-        batch.push(schema::put(schema::start(schema::METADATA), &self.metadata));
-        self.write_rows(batch);
+        if self.damage.get().is_none() {
+            batch.push(schema::put(schema::start(schema::METADATA), &self.metadata));
+            self.rows.write(batch, self.as_of(), |batch| self.store.write(batch));
+        }
     }
 
-    /// The same without the metadata.
-    pub(super) fn write_rows(&mut self, batch: Vec<Change>) {
+    /// Writes rows that change no metadata, and that the cache has `staged`.
+    pub(super) fn write_staged(&mut self, rows: SortedRows, staged: &Staged) {
         if self.damage.get().is_none() {
-            self.rows.write(batch, self.as_of(), |batch| self.store.write(batch));
+            self.rows.cache.write_staged(staged, || self.store.write(vec![Change::Sorted(rows)]));
         }
     }
 

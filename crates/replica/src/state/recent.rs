@@ -11,8 +11,10 @@ use ledgerline_protocol::{Digest, Epoch, Header, Key, Stamp, Watermark, Write, e
 use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES};
 use super::older_adds::OlderAdds;
 use super::ranges::{CutShort, Found, Reach};
+use super::release::Release;
 use super::schema::{self, History, Stored, Written};
 use super::scratch::ScratchRows;
+use super::slots::Position;
 use crate::io::Store;
 
 /// How far back the store's rows are in doubt. It is stored, and a restart reads the history from there.
@@ -136,6 +138,18 @@ impl<S: Store + ?Sized> Ledger<S> {
         if !adds.is_empty() {
             self.put_older_adds(adds);
         }
+    }
+
+    /// The same for a slice that is being applied. If memory is to keep its writes, it says where they begin, and each
+    /// key gets its own as its writer is released.
+    pub fn note_release(&mut self, release: &Release) -> Option<Position> {
+        let epoch = release.epoch()?;
+        if self.metadata().watermarks.both().iter().all(|it| epoch > it.epoch) {
+            return Some(self.keys.add_writes(release));
+        }
+        let writes = release.writes.offsets().map(|offset| release.writes.at(offset));
+        self.note_written(writes.map(|(key, write)| (Key::from(key), *write)));
+        None
     }
 
     /// The same for all that a row of an epoch's history wrote.

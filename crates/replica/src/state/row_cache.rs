@@ -18,7 +18,7 @@ use super::ring::{Growth, Ring};
 use super::schema::{self, Need};
 use super::slots::Position;
 use super::warm::{Warming, touch, warm};
-use crate::io::Change;
+use crate::io::{Change, RowChange};
 
 /// Keys are dealt to so many pieces, so that threads seldom meet, and no table takes long to rebuild.
 const PIECES: usize = 32;
@@ -108,6 +108,10 @@ pub(crate) struct RowCache {
     allowed_bytes: AtomicUsize,
 }
 
+/// The keys of a write, by their hashes and piece by piece. Each has where its row has been copied, unless it is
+/// deleted. That may have expired by the time of the write, and the key is then not cached.
+pub(crate) struct Staged(Vec<(u64, Option<Position>)>);
+
 /// A piece itself draws on both ends of a hash.
 fn piece_of(hash: u64) -> usize {
     (hash >> u32::BITS) as usize % PIECES
@@ -176,17 +180,44 @@ impl RowCache {
             if schema::clears_data(change) {
                 self.clear();
             }
-            for (row, value) in change.rows().filter(|(row, _)| schema::is_looked_up(row)) {
-                let (hash, mut piece) = self.piece(&row[1..]);
+            self.publish(&self.stage(change.rows()));
+        }
+        write(batch);
+        self.is_ahead.store(false, SeqCst);
+    }
+
+    /// The same for a batch that has been staged, and clears nothing.
+    pub fn write_staged(&self, staged: &Staged, write: impl FnOnce()) {
+        self.is_ahead.store(true, SeqCst);
+        self.publish(staged);
+        write();
+        self.is_ahead.store(false, SeqCst);
+    }
+
+    /// Does the copying for a write that is still to come. Any thread may, since nothing points to the copies yet.
+    pub fn stage<'a>(&self, rows: impl Iterator<Item = RowChange<'a>>) -> Staged {
+        let stage = |(row, value): RowChange| {
+            let (hash, mut piece) = self.piece(&row[1..]);
+            (hash, value.map(|value| self.copy(&mut piece, &row[1..], value, Need::Outline)))
+        };
+        let mut staged =
+            Vec::from_iter(rows.filter(|(row, _)| schema::is_looked_up(row)).map(stage));
+        staged.sort_by_key(|(hash, _)| piece_of(*hash));
+        Staged(staged)
+    }
+
+    fn publish(&self, Staged(staged): &Staged) {
+        for rows in staged.chunk_by(|one, next| piece_of(one.0) == piece_of(next.0)) {
+            let mut piece = self.pieces[piece_of(rows[0].0)].lock();
+            warm(rows.iter().filter_map(|(hash, _)| Some(piece.guess(*hash)?.offset as usize)));
+            for &(hash, position) in rows {
                 piece.loading.retain(|(other, _)| *other != hash);
-                match value {
-                    Some(value) => self.keep(&mut piece, (hash, &row[1..]), value, Need::Outline),
+                match position {
+                    Some(position) => piece.point(hash, position),
                     None => piece.forget(hash),
                 }
             }
         }
-        write(batch);
-        self.is_ahead.store(false, SeqCst);
     }
 
     fn clear(&self) {
@@ -197,6 +228,11 @@ impl RowCache {
     }
 
     fn keep(&self, piece: &mut Piece, (hash, key): (u64, &[u8]), row: &[u8], need: Need) {
+        let position = self.copy(piece, key, row, need);
+        piece.point(hash, position);
+    }
+
+    fn copy(&self, piece: &mut Piece, key: &[u8], row: &[u8], need: Need) -> Position {
         let bytes = self.allowed_bytes.load(Relaxed).clamp(LEAST_BYTES, MOST_BYTES);
         let growth = |most_bytes| Growth { age_epochs: self.age_epochs.load(Relaxed), most_bytes };
         let (outline, document_bytes) = (Need::Outline.of(row), bytes / DOCUMENTS_ONE_IN);
@@ -207,8 +243,7 @@ impl RowCache {
         let numbers = [key.len() as u32, outline.len() as u32, row.len() as u32, buffer, offset];
         let numbers = numbers.map(u32::to_le_bytes);
         let pieces = [numbers.as_flattened(), key, outline];
-        let position = piece.outlines.push(&pieces, growth((bytes - document_bytes) / PIECES));
-        piece.point(hash, position);
+        piece.outlines.push(&pieces, growth((bytes - document_bytes) / PIECES))
     }
 
     /// See [`warm`]. It leaves out the pieces that another thread has.
@@ -294,6 +329,23 @@ mod tests {
             for cache in [load_first, write_first, two_loads] {
                 assert_ne!(seen(&cache, "a/1", Need::Whole), Some(old()), "after {batch:?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_staged_row_shows_only_once_it_is_written_and_hides_the_old_one_even_if_it_has_expired() {
+        let (old, new) = (Some(b"old".to_vec()), Some(b"new".to_vec()));
+        for has_expired in [false, true] {
+            let (cache, batch) = (RowCache::default(), change("a/1", new.as_deref()));
+            let staged = cache.stage(batch[0].rows());
+            if has_expired {
+                cache.clear();
+            }
+            assert_eq!(seen(&cache, "a/1", Need::Whole), None);
+            cache.load(b"a/1", Need::Whole, || old.clone());
+            assert_eq!(seen(&cache, "a/1", Need::Whole), Some(old.clone()));
+            cache.write_staged(&staged, || ());
+            assert_eq!(seen(&cache, "a/1", Need::Whole), (!has_expired).then(|| new.clone()));
         }
     }
 

@@ -6,9 +6,9 @@ use ledgerline_protocol::{Epoch, Key};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use super::row_cache::RowCache;
+use super::row_cache::{RowCache, Staged};
 use super::schema::{self, Need};
-use crate::io::{Change, Newest};
+use crate::io::{Change, Newest, Rows};
 
 /// How far the store had come when someone began to read it. A row may be newer than that, but not older.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,6 +54,11 @@ impl SealedRows {
     pub(super) fn write(&self, batch: Vec<Change>, as_of: AsOf, write: impl FnOnce(Vec<Change>)) {
         self.cache.write_through(batch, write);
         *self.as_of.lock() = as_of;
+    }
+
+    /// Copies `rows` into the cache, where no one finds them until they are written.
+    pub fn stage(&self, rows: &Rows) -> Staged {
+        self.cache.stage(rows.iter())
     }
 
     /// Has a `look` at as much of a key's row as there is a `need` for, or at its absence, if that takes no disk.

@@ -7,13 +7,14 @@ use hashbrown::HashTable;
 
 use super::holders::{Holders, Place};
 use super::last_writes::LastWrites;
+use super::recent::LastWrite;
 
 /// The table is in so many pieces, and one is rebuilt at a time, so that no tick is long.
 const PIECES: usize = 32;
 
 /// A place in a queue of buffers, which are numbered from 1. It is void once its buffer has left the queue.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Position {
+pub(crate) struct Position {
     pub buffer: u32,
     pub offset: u32,
 }
@@ -24,6 +25,17 @@ pub(super) struct Slot {
     hash: u64,
     pub locks: Option<Place>,
     pub last_write: Position,
+}
+
+impl Slot {
+    /// Points to the write at a `position`, unless it has a later one.
+    pub fn follow(&mut self, position: Position, writes: &LastWrites) {
+        let is_later =
+            |kept: &LastWrite| writes.write_at(position).is_some_and(|it| kept.is_before(it));
+        if writes.write_at(self.last_write).is_none_or(is_later) {
+            self.last_write = position;
+        }
+    }
 }
 
 /// What slots point into.
@@ -44,11 +56,21 @@ impl Targets<'_> {
     }
 }
 
+/// A copy lets another thread find the hashes of one table's keys.
+#[derive(Clone, Default)]
+pub(crate) struct KeyHasher(RandomState);
+
+impl KeyHasher {
+    pub(super) fn hash(&self, key: &[u8]) -> u64 {
+        self.0.hash_one(key)
+    }
+}
+
 /// Last writes expire unknown to their slots. Those that are left void go when their piece is full.
 #[derive(Default)]
 pub(super) struct Slots {
     pieces: [HashTable<Slot>; PIECES],
-    hasher: RandomState,
+    pub hasher: KeyHasher,
 }
 
 /// A piece itself draws on both ends of a hash.
@@ -58,7 +80,7 @@ fn piece_of(hash: u64) -> usize {
 
 impl Slots {
     pub fn hash(&self, key: &[u8]) -> u64 {
-        self.hasher.hash_one(key)
+        self.hasher.hash(key)
     }
 
     /// Nearly always the slot of the key that has this `hash`.
@@ -89,12 +111,17 @@ impl Slots {
         entry.or_insert(Slot { hash, ..Slot::default() }).into_mut()
     }
 
-    /// Forgets a key's locks if they are at `place`.
-    pub fn unlock(&mut self, key: &[u8], place: Place, targets: Targets) {
-        let hash = self.hash(key);
+    /// Makes a `change` to the slot whose locks are at `place`, and whose key has this `hash`.
+    pub fn change(
+        &mut self,
+        hash: u64,
+        place: Place,
+        targets: Targets,
+        change: impl FnOnce(&mut Slot),
+    ) {
         let found = self.pieces[piece_of(hash)].find_entry(hash, |slot| slot.locks == Some(place));
         let Ok(mut entry) = found else { return };
-        entry.get_mut().locks = None;
+        change(entry.get_mut());
         if !targets.is_live(entry.get()) {
             entry.remove();
         }
@@ -111,7 +138,6 @@ mod tests {
     use ledgerline_protocol::{Epoch, Stamp, Write};
 
     use super::*;
-    use crate::state::LastWrite;
 
     #[test]
     fn keys_with_one_hash_are_kept_apart() {

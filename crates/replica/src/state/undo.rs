@@ -14,8 +14,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{Charter, Entry, Epoch, Key, Stamp, Timestamp, Value};
 
 use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES, SNAPSHOT_LIFE};
+use super::old_rows::OldRows;
+use super::row_cache::Staged;
 use super::schema::{self, Metadata, REPLACED, RecordRow, Stored};
-use crate::io::{Change, Rows, Snapshot, SortedRows, Store};
+use crate::io::{Change, Rows, SortedRows, Store};
 
 /// The most that is kept of one epoch. A few bytes can delete a document, and must not hold up the seals.
 const REPLACED_BYTES: u64 = 32 << 20;
@@ -119,29 +121,25 @@ pub(crate) struct Kept {
 impl Keeping {
     /// Adds to `rows` what to keep of `keys`, which are about to be written in the same batch. What the epoch has
     /// written itself, before a crash or in another slice, is no loss.
-    pub fn keep(
+    pub fn keep<K: Borrow<Key>>(
         &mut self,
-        store: &dyn Snapshot,
-        keys: &[impl Borrow<Key>],
+        old: &OldRows,
+        keys: impl Iterator<Item = K>,
         rows: &mut Rows,
     ) -> Kept {
         let Keeping { epoch, began, space, most_bytes, ref mut kept } = *self;
         if kept.lost.is_some() {
             return *kept;
         }
-        let room_bytes = most_bytes.saturating_sub(kept.loaded_bytes);
-        let names = keys.iter().map(|key| schema::keyed(schema::DATA, key.borrow().as_str()));
-        let fetched = store.fetch(names.collect(), room_bytes);
-        if room_bytes == 0 || fetched.len() < keys.len() {
-            kept.lost = Some(epoch);
-            return *kept;
-        }
-        for (place, row) in fetched {
-            kept.loaded_bytes += row.as_ref().map_or(0, Vec::len);
+        let loaded = old.look_at(keys, most_bytes.saturating_sub(kept.loaded_bytes), |key, row| {
             if let Some(row) = row.filter(|row| stamp_of(row).is_some_and(|it| it.ts < began)) {
-                rows.push((&schema::replaced(space, keys[place].borrow(), epoch), Some(&row)));
+                rows.push((&schema::replaced(space, key.borrow(), epoch), Some(row)));
                 kept.has_rows = true;
             }
+        });
+        match loaded {
+            Some(bytes) => kept.loaded_bytes += bytes,
+            None => kept.lost = Some(epoch),
         }
         *kept
     }
@@ -170,11 +168,11 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// Stores one slice of the epoch that is being applied, with the rows that were `kept` for it. Those seldom change
     /// the metadata, and then a crash between the two batches only leaves it too cautious.
-    pub fn write_slice(&mut self, rows: SortedRows, kept: Kept) {
+    pub fn write_slice(&mut self, rows: SortedRows, staged: &Staged, kept: Kept) {
         if self.undo_mut().note_kept(kept) {
             self.write(Vec::new());
         }
-        self.write_rows(vec![Change::Sorted(rows)]);
+        self.write_staged(rows, staged);
     }
 
     /// The rows to keep of `changes` that were copied from a seal whose epoch `ended` then. A long copy keeps
@@ -184,14 +182,11 @@ impl<S: Store + ?Sized> Ledger<S> {
             let next = self.applied() + 1;
             self.undo_mut().lose_through(next);
         }
-        let (mut keeping, mut replaced) = (self.keeping(), Rows::default());
-        if keeping.kept.lost.is_none() {
-            let rows =
-                changes.iter().flat_map(Change::rows).filter(|(row, _)| schema::is_data(row));
-            let keys = Vec::from_iter(rows.filter_map(|(row, _)| schema::key_of(row)));
-            let kept = keeping.keep(&*self.store().snapshot(None), &keys, &mut replaced);
-            self.undo_mut().note_kept(kept);
-        }
+        let rows = changes.iter().flat_map(Change::rows).filter(|(row, _)| schema::is_data(row));
+        let (keys, mut replaced) =
+            (rows.filter_map(|(row, _)| schema::key_of(row)), Rows::default());
+        let kept = self.keeping().keep(&self.old_rows(), keys, &mut replaced);
+        self.undo_mut().note_kept(kept);
         replaced
     }
 

@@ -1,13 +1,15 @@
-//! The list of an epoch's commits, which the sealer is given.
+//! An epoch's commits: the list that the sealer is given, and dropping them once the store has their writes.
 
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
-use ledgerline_protocol::{Epoch, Header, Part};
+use ledgerline_protocol::{Epoch, Header, Part, Stamp};
 
-use super::Table;
 use super::warming::{WARMED_AT_ONCE, warm_headers};
+use super::{Entry, Table};
 use crate::context::Context;
+use crate::safety::vote_rules::Lock;
+use crate::state::Release;
 
 pub(crate) struct Commit {
     pub header: Header,
@@ -53,5 +55,30 @@ impl Table {
         let commits = Arc::new(Commits(commits));
         self.listed = Listed(Some((epoch, Arc::downgrade(&commits))));
         commits
+    }
+
+    /// Drops the commits of a slice that is going into the store. The sealer has worked out their `release`, and frees them.
+    pub fn drop_commits(&mut self, cx: &mut Context, stamps: &[Stamp], release: Release) {
+        let (writes, mut evicted) =
+            (cx.ledger.note_release(&release), Vec::with_capacity(stamps.len()));
+        for (stamps, first) in stamps.chunks(WARMED_AT_ONCE).zip((0..).step_by(WARMED_AT_ONCE)) {
+            self.warm_with_locks(cx, stamps.iter().copied());
+            cx.ledger.locks().warm_uses(release.uses(first, first + stamps.len()));
+            for (&stamp, place) in stamps.iter().zip(first..) {
+                let handle =
+                    self.find(stamp).expect("a commit stays in memory until it is applied");
+                let Entry { part, lock, locks, .. } = &mut self[handle];
+                assert_eq!(std::mem::replace(lock, Lock::None), Lock::Committed);
+                let part = part.as_deref().expect("it was listed with its part");
+                cx.ledger.locks_mut().release(
+                    (stamp, part, locks),
+                    release.uses(place, place + 1),
+                    writes,
+                );
+                self.wake_waiters(stamp);
+                evicted.push(self.evict(cx, stamp));
+            }
+        }
+        cx.jobs.free((evicted, release));
     }
 }

@@ -35,7 +35,6 @@ pub(crate) use entry::Entry;
 pub(crate) use pending::{Fetching, Pending};
 pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs};
 pub(crate) use talk::{Heard, Talk};
-use warming::WARMED_AT_ONCE;
 
 /// Names an entry until that is applied or spilled, which no lookup brings about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -287,16 +286,6 @@ impl Table {
             cx.policy.reweigh(header, entry.charge, Charge::default());
         }
         entry
-    }
-
-    /// Drops commits that are going into the store.
-    pub fn drop_commits(&mut self, cx: &mut Context, stamps: &[Stamp]) {
-        let mut evicted = Vec::with_capacity(stamps.len());
-        for stamps in stamps.chunks(WARMED_AT_ONCE) {
-            self.warm_commits(cx, stamps);
-            evicted.extend(stamps.iter().map(|stamp| self.evict(cx, *stamp)));
-        }
-        cx.jobs.free(evicted);
     }
 
     /// Drops all that is left of the epochs through `epoch`, with a last `look` at each transaction.

@@ -77,7 +77,7 @@ impl Table {
         entries
     }
 
-    fn warm_with_locks(
+    pub(super) fn warm_with_locks(
         &self,
         cx: &Context,
         stamps: impl Iterator<Item = Stamp>,
@@ -86,13 +86,6 @@ impl Table {
         warm_headers(&entries);
         cx.ledger.locks().warm_locks(entries.iter().map(|entry| &entry.locks));
         entries
-    }
-
-    /// For dropping them.
-    pub(super) fn warm_commits(&self, cx: &Context, stamps: &[Stamp]) {
-        let entries = self.warm_with_locks(cx, stamps.iter().copied());
-        warm_items(&entries);
-        cx.ledger.locks().warm(items(&entries).map(|item| &item.key));
     }
 }
 
@@ -106,16 +99,12 @@ pub(super) fn warm_headers(entries: &[&Entry]) {
     warm(parts.map(|it| it.bytes() + it.items.len() + it.scans.len() + usize::from(it.salt[0])));
 }
 
-fn warm_items(entries: &[&Entry]) {
+/// Their items, and their values' digests.
+fn warm_parts(entries: &[&Entry]) {
     warm(
         items(entries)
             .map(|it| it.key.as_str().bytes().last().map_or(0, usize::from) + it.access() as usize),
     );
-}
-
-/// Their items, and their values' digests.
-fn warm_parts(entries: &[&Entry]) {
-    warm_items(entries);
     warm(items(entries).map(|item| {
         let value = if let Some(Write::Put(value)) = &item.write { value.len() } else { 0 };
         value + item.quote.as_ref().and_then(|it| it.bytes().next()).map_or(0, usize::from)

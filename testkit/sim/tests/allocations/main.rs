@@ -13,8 +13,13 @@ use meter::Stage;
 use rig::Rig;
 
 /// The most allocations that each stage may make for a part, with its share of reads, ticks and seals.
-const BUDGETS: [(Stage, f64); 4] =
-    [(Stage::Decode, 16.0), (Stage::Step, 13.0), (Stage::Log, 1.0), (Stage::Sign, 8.0)];
+const BUDGETS: [(Stage, f64); 5] = [
+    (Stage::Decode, 16.0),
+    (Stage::Step, 13.0),
+    (Stage::Jobs, 8.0),
+    (Stage::Log, 1.0),
+    (Stage::Sign, 8.0),
+];
 
 fn setting(name: &str, default: u32) -> u32 {
     env::var(name).map_or(default, |it| it.parse().expect("a setting is a number"))

@@ -101,3 +101,59 @@ fn last_writes_answer_as_a_sorted_map_would() {
         }
     }
 }
+
+/// Slices of commits leave while others hold some of their keys. A copy has brought some later writes already.
+#[test]
+fn a_release_leaves_what_unlocking_each_part_and_noting_each_write_would() {
+    let keys = Vec::from_iter((0..40).map(|it| Key::from(format!("a/{it:02}"))));
+    let (mut tables, mut held) = ([(); 2].map(|()| KeyTable::default()), Vec::new());
+    for step in 0..20_000_u64 {
+        let draw = |what: usize, below: u64| FixedState::default().hash_one((step, what)) % below;
+        let stamp = |ts| Stamp { ts: Timestamp(ts), ..Stamp::default() };
+        let write = |ts| LastWrite::of(Epoch(1 + step / 500), &[stamp(ts)], 0, &Write::Add(1));
+        let used = keys.iter().enumerate().filter(|(place, _)| draw(*place, 12) == 0);
+        let item = |(place, key)| {
+            Item::new(key, None, (draw(100 + place, 3) > 0).then_some(Write::Add(1)))
+        };
+        let part = Arc::new(Part::new(Contents {
+            items: used.map(item).collect(),
+            ..Contents::default()
+        }));
+        let handles = tables.each_mut().map(|table| {
+            table.note_write(
+                &keys[draw(200, 40) as usize],
+                write(step.saturating_sub(draw(201, 30))),
+            );
+            let mut handle = Handle::default();
+            table.change(stamp(step), &part, &mut handle, Lock::None, Lock::Committed);
+            handle
+        });
+        held.push((step, part, handles));
+        if draw(202, 4) > 0 {
+            continue;
+        }
+
+        let slice = Vec::from_iter(held.drain(..=draw(203, held.len() as u64) as usize));
+        let [released, unlocked] = &mut tables;
+        let mut release =
+            Release::new(&released.hasher(), slice.iter().map(|(_, part, _)| &**part));
+        let mut lasts = BTreeMap::new();
+        for (commit, (ts, part, _)) in slice.iter().enumerate() {
+            let written = part.items.iter().enumerate().filter(|(_, it)| it.write.is_some());
+            lasts.extend(written.map(|(item, it)| (it.key.clone(), ((commit, item), write(*ts)))));
+        }
+        lasts.iter().for_each(|(key, (by, write))| release.note_write(*by, key, *write));
+        let first = release.epoch().map(|_| released.add_writes(&release));
+        for (commit, (ts, part, [one, mut other])) in slice.into_iter().enumerate() {
+            released.release((stamp(ts), &part, &one), release.uses(commit, commit + 1), first);
+            unlocked.change(stamp(ts), &part, &mut other, Lock::Committed, Lock::None);
+        }
+        lasts.iter().for_each(|(key, (_, write))| unlocked.note_write(key, *write));
+        for key in &keys {
+            let users = held.iter().filter(|(_, part, _)| part.item(key).is_some());
+            assert_eq!(released.on(key).is_some(), users.count() > 0, "at step {step}");
+            assert!(released.writes(key).eq(unlocked.writes(key)), "at step {step}");
+            assert_eq!(released.last_write(key), unlocked.last_write(key), "at step {step}");
+        }
+    }
+}
