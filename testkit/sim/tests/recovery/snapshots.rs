@@ -324,13 +324,23 @@ fn whatever_befalls_a_replica_it_reads_each_snapshot_rightly_or_not_at_all() {
 
 #[test]
 fn a_snapshot_outlives_an_epoch_that_writes_a_key_in_several_slices() {
+    outlive_an_epoch_of(2);
+}
+
+/// The sealer's second stride finds the rows that its first has written.
+#[test]
+fn a_snapshot_outlives_an_epoch_that_writes_a_key_in_several_strides() {
+    outlive_an_epoch_of(65);
+}
+
+fn outlive_an_epoch_of(slices: u32) {
     let mut world = World::new(Setup::default());
     let [_, r, ..] = cast();
     let epoch = churn(&mut world, 4);
     let before = answers(&mut world, r, epoch).unwrap();
     world.run_for(world.charter().end_of(world.charter().epoch_of(world.now())).since(world.now()));
-    for turn in 0..4 {
-        let others = (0..600).map(|it| format!("rec/r0/others/{turn}-{it}").into());
+    for turn in 0..2 * slices {
+        let others = (0..600).map(|it| format!("rec/r0/others/{}-{it}", turn % 4).into());
         let keys = others.chain(RECORDS.map(Key::from));
         let writes = keys.map(|key| (key, Write::Put("later".into()))).collect();
         let submission = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
