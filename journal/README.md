@@ -67,6 +67,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Where each microsecond goes](where-the-time-goes.md)
 - [Three stages side by side](pipeline.md). *Gone:* stages that meet at each beat, for [free ones](free-running-stages.md)
 - [Taking pure work off the thread that votes](screening.md)
+- [Intake on several threads](intake.md), with its roofline, and fewer packets and wake-ups
 - [Verifying signatures at intake](signatures-at-intake.md)
 - [A second library for Ed25519, as a first opinion](first-opinion.md). *Not taken*
 - [Finishing a transaction that names every shard](wide-transactions.md)

@@ -1,5 +1,7 @@
 # Letting the stages run freely
 
+*The network stage is now [several threads](intake.md), which read once a tick, and part by the replica's own load.*
+
 **The problem.** On 96 machines 30,000 transactions a second held and 60,000 did not, although no machine looked full. We had blamed the generators' network.
 
 **How we knew better.** We built the fleet at an eighth of its size: 2 shards on 12 VMs of 4 cores, and 6 or 8 more for generators. There 11,000 a second

@@ -14,6 +14,8 @@ the transport's `silence.rs`. Each needs its own half of the fix.
 
 **Cost.** An idle connection carries a probe every 2 s, where it was every 10, which the kernel answers. A cut of 3 s or more is likelier to close it, and it is then dialled again.
 
+A replica has since [stopped probing members so often](../intake.md#packets). Their clients still do, and that is the half on which this fix rests.
+
 **Tried by an independent check.** It gave bare idle sockets the same options, on loopback, and counted those that the kernel closed. One lost probe used to be enough for that, and it now takes three.
 
 | of 200 | before | after |

@@ -43,3 +43,37 @@ impl Endpoint {
         }
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::sync::Arc;
+
+    use ledgerline_protocol::{Charter, Request};
+    use ledgerline_samples::{charter, key, replica, terms};
+    use rustix::net::sockopt::{set_tcp_quickack, tcp_quickack};
+
+    use super::*;
+
+    #[test]
+    fn after_a_message_that_got_no_answer_the_kernel_expects_answers_again() {
+        let (mut server, mut terms) =
+            (Endpoint::new(charter().clone(), &key("s0-0")).unwrap(), terms());
+        terms.shards[0].replicas[0].address = server.listen("127.0.0.1:0").unwrap().to_string();
+        let mut member = Endpoint::new(Arc::new(Charter::new(terms).unwrap()), &key("m0")).unwrap();
+        let is_waiting =
+            |it: &Endpoint| it.connections.iter().any(|(_, it)| it.unanswered_since.is_some());
+        let (mut heard, moment) = (Vec::new(), Some(Duration::from_millis(1)));
+        while heard.is_empty() || !is_waiting(&server) {
+            member.send(replica(0, 0).into(), &Request::Health { tag: 0 }.into());
+            member.flush();
+            member.poll(moment, &mut Vec::new()).unwrap();
+            server.poll(moment, &mut heard).unwrap();
+        }
+        // What the kernel's own timer does, at a time that we cannot know.
+        let (id, connection) = server.connections.iter().next().unwrap();
+        set_tcp_quickack(&connection.stream.socket, true).unwrap();
+        std::thread::sleep(SURELY_LATE);
+        server.flush();
+        assert!(!tcp_quickack(&server.connections[id].stream.socket).unwrap());
+    }
+}
