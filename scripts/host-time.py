@@ -31,9 +31,9 @@ def machine() -> Figures:
     names, values = (it.split() for it in Path("/proc/net/snmp").read_text().splitlines() if it.startswith("Tcp:"))
     totals["TCP segments sent"] = int(values[names.index("OutSegs")])
     totals["TCP segments resent"] = int(values[names.index("RetransSegs")])
-    links = [it / "statistics" for it in Path("/sys/class/net").iterdir() if (it / "device").exists()]
-    totals["network MB sent"] = sum(int((it / "tx_bytes").read_text()) for it in links) / 1e6
-    totals["network MB received"] = sum(int((it / "rx_bytes").read_text()) for it in links) / 1e6
+    for link in Path("/sys/class/net").glob("*/statistics"):
+        for way, counter in (("sent", "tx_bytes"), ("received", "rx_bytes")):
+            totals[f"MB {way} on {link.parent.name}"] = int((link / counter).read_text()) / 1e6
     return totals
 
 
