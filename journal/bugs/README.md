@@ -473,3 +473,4 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [497. A service inside another claim's line of several days was paid twice](497-a-line-of-several-days.md)
 - [498. The first `x12 remit` after the upgrade repeated all history](498-first-remittance-after-the-upgrade.md)
 - [499. Two insurers both paid as the primary for Claims that began on different days](499-claims-with-two-first-days.md)
+- [550. Late messages caused more messages, until nothing was saved](550-lateness-feeds-itself.md)

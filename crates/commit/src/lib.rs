@@ -9,6 +9,7 @@
 //! | module | its one idea |
 //! |---|---|
 //! | `session` | routing replies and timers to tasks, with one batch of verifications a step |
+//! | `inquiries` | a window on what each replica has been asked about late transactions |
 //! | `task` | one piece of work, with its deadline |
 //! | `txn` | one transaction: send the parts, collect each shard's verdict, announce, prove |
 //! | `read` | questions about committed data, and checks that confirm the answers |
@@ -21,6 +22,7 @@
 mod context;
 mod done;
 mod health;
+mod inquiries;
 mod lookup;
 mod read;
 mod roll_call;

@@ -7,14 +7,15 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    AuditQuery, Charter, Check, ClockOffset, Finding, Header, Key, Level, Query, ReceiptsQuery,
-    Refusal, ReplicaId, Reply, Request, ShardId, Stamp, Subject, Submission, Tag, Target,
-    Timestamp, TransactionId, Verifier,
+    AuditQuery, Charter, Check, ClockOffset, Finding, Header, Key, Level, PROBE, Query,
+    ReceiptsQuery, Refusal, ReplicaId, Reply, Request, ShardId, Stamp, Subject, Submission, Tag,
+    Target, Timestamp, TransactionId, Verifier,
 };
 
 use crate::context::Context;
 use crate::done::{Done, Doubt, Idle, ReadError};
-use crate::health::{HealthRecords, PROBE};
+use crate::health::HealthRecords;
+use crate::inquiries::Inquiries;
 use crate::lookup::{Follower, Lookup, Question};
 use crate::read::{Breadth, Checker, QuietReads, Read, Share};
 use crate::roll_call::RollCall;
@@ -46,6 +47,7 @@ pub struct Session {
     charter: Arc<Charter>,
     follower: Follower,
     health: HealthRecords,
+    inquiries: Inquiries,
     announcements: Announcements,
     quiet_reads: QuietReads,
     tasks: HashMap<Tag, Task>,
@@ -86,6 +88,7 @@ impl Session {
             health: HealthRecords::new(&charter, seed),
             charter,
             follower: Follower::default(),
+            inquiries: Inquiries::default(),
             announcements: Announcements::default(),
             quiet_reads: QuietReads::default(),
             tasks: HashMap::default(),
@@ -330,6 +333,11 @@ impl Session {
         }
     }
 
+    /// How long verdicts have lately taken to come from the slowest shard.
+    pub fn slowest_verdicts(&self) -> Duration {
+        self.health.slowest_verdicts()
+    }
+
     pub fn in_flight(&self) -> usize {
         self.tasks.len()
     }
@@ -369,7 +377,10 @@ impl Session {
             Some(Subject::Tag(tag)) if self.tasks.get(tag).is_some_and(Task::goes_by_tag) => {
                 &[*tag][..]
             }
-            Some(Subject::Transaction(id)) => self.settling.get(id).map_or(&[][..], Vec::as_slice),
+            Some(Subject::Transaction(id)) => {
+                self.inquiries.answered(from);
+                self.settling.get(id).map_or(&[][..], Vec::as_slice)
+            }
             _ => return,
         };
         let Some((last, others)) = tags.split_last() else { return };
@@ -456,6 +467,7 @@ impl Session {
             return self.last_step;
         }
         let timer = self.timers.first().map_or(Timestamp::NEVER, |(wake, _)| *wake);
+        let timer = timer.min(self.inquiries.next_wake().max(self.last_step));
         timer.min(self.health.next_probe()).min(self.follower.next_wake())
     }
 
@@ -502,6 +514,7 @@ impl Session {
             context.send(replica, Request::Health { tag: PROBE });
         }
         step.done.iter().for_each(|(tag, _)| self.remove(*tag));
+        self.inquiries.pace(&mut step.requests, now, |id| self.settling.contains_key(id));
         step
     }
 }

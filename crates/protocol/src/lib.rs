@@ -74,7 +74,7 @@ pub use identity::{Address, ConsortiumId, MemberId, Party, ReplicaId, Seat, Shar
 pub use key::{Key, KeyRange};
 pub use keypair::{BackupKey, ExchangeKey, PartsKey, PublicKey, RowKey, SecretKey};
 pub use message::{
-    Ack, Health, Message, Phase, Quiet, Reason, Reasons, Refusal, Reply, Request, Stranded,
+    Ack, Health, Message, PROBE, Phase, Quiet, Reason, Reasons, Refusal, Reply, Request, Stranded,
     Subject, Tag,
 };
 pub use part::{Contents, Part, Salt};

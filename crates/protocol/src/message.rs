@@ -19,6 +19,9 @@ use crate::{
 /// Chosen by whoever asks, to recognize the reply.
 pub type Tag = u64;
 
+/// The tag of a request for health that wants only a sign of life. Its reply leaves out the long lists.
+pub const PROBE: Tag = Tag::MAX;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     Request(Request),

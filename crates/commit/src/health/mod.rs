@@ -9,17 +9,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE};
-use ledgerline_protocol::{
-    Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Tag, Timestamp,
-};
+use ledgerline_protocol::{Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Timestamp};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use self::round_trip::RoundTrip;
-
-/// The tag of a probe, of which only the fact of a reply matters. No task has it.
-pub(crate) const PROBE: Tag = 0;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 

@@ -106,8 +106,7 @@ impl Coordinator {
             return;
         };
         let refusal = if let Reply::Refused { refusal, .. } = reply { Some(refusal) } else { None };
-        let started = self.started.filter(|_| self.is_author);
-        participant.receive((&self.header, started), from, reply, context);
+        participant.receive((&self.header, self.started), from, reply, context);
         if refusal == Some(Refusal::NotReady) && participant.count(|it| it.is_not_ready) >= VOUCH {
             self.retry_at = self.retry_at.min(context.now + NOT_READY_FOR);
         }

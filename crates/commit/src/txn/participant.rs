@@ -89,7 +89,7 @@ impl Participant {
         }
     }
 
-    /// An author says when it `started`, so that the time of an ack is learned from.
+    /// The time of an ack since the task `started` is learned from.
     pub fn receive(
         &mut self,
         (header, started): (&Header, Option<Timestamp>),

@@ -4,8 +4,9 @@ use std::fs;
 use std::path::Path;
 
 /// From the top down, as in the crate's documentation.
-const MODULES: [&str; 9] = [
+const MODULES: [&str; 10] = [
     "session.rs",
+    "inquiries.rs",
     "task.rs",
     "txn",
     "read",

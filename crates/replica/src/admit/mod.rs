@@ -346,9 +346,15 @@ impl Policy {
         usage.prepared_at.filter(|_| !usage.is_stuck).unwrap_or(now) + self.timeouts.finisher_life()
     }
 
-    /// When a finisher that begins now gives up.
-    pub fn finisher_deadline(&self, usage: &Usage, now: Timestamp) -> Timestamp {
-        self.stuck_at(usage, now).max(now + self.timeouts.paced(self.timeouts.grace))
+    /// When a finisher that begins now gives up. One that left before its answers came would only be begun again.
+    pub fn finisher_deadline(
+        &self,
+        usage: &Usage,
+        verdicts_take: Duration,
+        now: Timestamp,
+    ) -> Timestamp {
+        let life = self.timeouts.paced(self.timeouts.grace).max(3 * verdicts_take);
+        self.stuck_at(usage, now).max(now + life)
     }
 
     /// Finishing has failed. If other shards are `short` of replicas, the part now counts only in their pools.

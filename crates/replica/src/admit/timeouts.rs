@@ -16,11 +16,18 @@ pub(crate) struct Timeouts {
     pub(super) grace: Duration,
     /// To 3 peers and their disks, smoothed.
     round_trip: Duration,
+    /// For how long the round trip that is under way has lasted.
+    unanswered: Duration,
 }
 
 impl Timeouts {
     pub(super) fn new(grace: Duration) -> Timeouts {
-        Timeouts { grace, round_trip: Duration::ZERO }
+        Timeouts { grace, round_trip: Duration::ZERO, unanswered: Duration::ZERO }
+    }
+
+    /// A round trip is measured only once it has ended, which in a stall is too late to stretch any timer.
+    pub fn note_unanswered(&mut self, age: Duration) {
+        self.unanswered = age.min(LEASE);
     }
 
     /// An answer that outlasted the lease measures a pause, and would stretch timers by as much.
@@ -30,7 +37,7 @@ impl Timeouts {
 
     /// A `wait` for other replicas, stretched if they are slow. To give up before they could have answered would only add load.
     pub fn paced(&self, wait: Duration) -> Duration {
-        wait.max(self.round_trip * WAIT_ROUND_TRIPS)
+        wait.max(self.round_trip * WAIT_ROUND_TRIPS).max(2 * self.unanswered)
     }
 
     /// When a part stops waiting for a permit, by the shard's clock.

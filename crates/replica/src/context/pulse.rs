@@ -24,6 +24,8 @@ pub(super) struct Pulse {
     next_at: Timestamp,
     /// When we last came out of a stall.
     woke_at: Timestamp,
+    /// When the newest that has had its echoes was sent.
+    echoed: Timestamp,
     /// Oldest first.
     sent: VecDeque<Sent>,
 }
@@ -40,6 +42,8 @@ impl<S: Store + ?Sized> Context<S> {
         if now.since(self.now) > LEASE / 2 {
             self.pulse.woke_at = now;
         }
+        let awaited = self.pulse.sent.iter().find(|it| it.at > self.pulse.echoed);
+        self.policy.timeouts.note_unanswered(now.since(awaited.map_or(now, |it| it.at)));
     }
 
     /// From when a wait that `began` counts. It begins again after a stall, which peers may have shared, but
@@ -77,6 +81,7 @@ impl<S: Store + ?Sized> Context<S> {
         if sent.echoes.insert(peer, ()).is_none() && sent.echoes.len() == LEASE_PEERS {
             self.policy.timeouts.note_round_trip(self.now.since(sent.at));
             self.gate.note_echoed();
+            self.pulse.echoed = self.pulse.echoed.max(sent.at);
         }
     }
 

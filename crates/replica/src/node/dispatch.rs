@@ -1,7 +1,7 @@
 //! The guards that every message passes, and the handler that each goes to.
 
 use ledgerline_protocol::{
-    Address, Header, Message, Party, Peer, Refusal, ReplicaId, Reply, Request, SignedBatch,
+    Address, Header, Message, PROBE, Party, Peer, Refusal, ReplicaId, Reply, Request, SignedBatch,
     Subject, Tag, Verified,
 };
 
@@ -249,7 +249,10 @@ impl<S: Store> Replica<S> {
     fn on_health(&mut self, from: Address, tag: Tag) -> Result<(), Refusal> {
         self.cx.require_work_budget(from)?;
         self.cx.spend_work(from.party(), HEALTH_WORK_BYTES);
-        let health = Box::new(self.health());
+        let mut health = Box::new(self.health());
+        if tag == PROBE {
+            (health.events, health.stranded, health.contradictions) = Default::default();
+        }
         self.cx.effects.reply(from, Reply::Health { tag, health });
         Ok(())
     }

@@ -230,7 +230,8 @@ impl Resolver {
             return self.fetch(cx, table, stamp);
         }
         let header = entry.header().clone();
-        let deadline = cx.policy.finisher_deadline(&entry.pending.usage, cx.now);
+        let verdicts_take = finishers.session.slowest_verdicts();
+        let deadline = cx.policy.finisher_deadline(&entry.pending.usage, verdicts_take, cx.now);
         let stuck_at = cx.policy.stuck_at(&entry.pending.usage, cx.now);
         if !header.shards().all(|shard| finishers.session.reachable(shard, cx.now))
             || !has_verdict && cx.now >= stuck_at

@@ -106,8 +106,10 @@ fn answer(cx: &mut Context, table: &mut Table, handle: Handle, to: Address) {
     send_outcome(cx, entry, to);
     // Who is asking may decide whether a part may go on waiting. How often does not.
     let is_waiting = entry.pending.is_held_back || entry.lock == Lock::Queued;
-    if is_waiting && is_new && matches!(to, Address::Replica(_)) {
-        table.to_vote.insert(entry.stamp);
+    if is_waiting && matches!(to, Address::Replica(_)) {
+        // Or parts that wait could fill the finisher's window on its inquiries.
+        cx.effects.reply(to, Reply::Blocked { id: entry.stamp.id });
+        table.to_vote.extend(is_new.then_some(entry.stamp));
     }
     if is_new && matches!(to, Address::Replica(_)) && table[handle].is_held() {
         finisher::hasten_if_left_to_us(cx, table, handle);

@@ -1,5 +1,7 @@
 //! Scripting the network, and speaking in a member's or a faulty replica's name.
 
+use std::time::Duration;
+
 use ledgerline_protocol::{
     Address, Draft, MemberId, Message, Party, Peer, ReplicaId, Reply, Request, SecretKey, ShardId,
     Signed, Signer, StartNumber, Statement, Submission, Timestamp, Version, Viewpoint,
@@ -53,6 +55,11 @@ impl World {
             assert!(self.auditor.is_faulty(sender), "only a faulty replica can be spoken for");
         }
         self.network.schedule(packet, self.now + self.network.weather.latency);
+    }
+
+    /// Lets a packet go on that a rule has taken out of the network, after a `delay`.
+    pub fn pass_on(&mut self, packet: Packet, delay: Duration) {
+        self.network.schedule(packet, self.now + delay + self.network.weather.latency);
     }
 
     /// All that a bare connection, or a faulty replica, has received.

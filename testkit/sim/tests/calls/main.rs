@@ -2,6 +2,8 @@
 
 mod calling;
 mod delays;
+mod late_messages;
+mod links;
 mod narrow_links;
 mod reports;
 mod rivals;
