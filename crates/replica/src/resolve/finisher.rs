@@ -17,7 +17,6 @@ use ledgerline_protocol::{
     Subject, Tag, Timestamp, TransactionId,
 };
 
-use super::waiting_finishers::{Priority, WaitingFinishers};
 use super::{Resolver, fetch};
 use crate::admit::{Ending, SPECULATIVE_FINISHERS};
 use crate::context::Context;
@@ -62,20 +61,13 @@ pub(super) struct Finishers {
     fresh: VecDeque<(Timestamp, Stamp)>,
     /// Those that run although our own shard has no verdict, or one that they need has lost its quorum.
     speculative: BTreeSet<Tag>,
-    waiting: WaitingFinishers,
 }
-
-const FINISHERS_AT_ONCE: usize = 16;
 
 impl Finishers {
     pub fn new(charter: Arc<Charter>, seed: u64) -> Finishers {
-        let (running, headers, proving, fresh, speculative, waiting) = Default::default();
+        let (running, headers, proving, fresh, speculative) = Default::default();
         let session = Session::new(charter, seed);
-        Finishers { session, running, headers, proving, fresh, speculative, waiting }
-    }
-
-    fn has_room(&self) -> bool {
-        self.running.len() - self.speculative.len() < FINISHERS_AT_ONCE
+        Finishers { session, running, headers, proving, fresh, speculative }
     }
 
     /// Starts the clock on a transaction that has just become held, or has just got its shard's yes.
@@ -136,7 +128,6 @@ impl Finishers {
     /// Stops all our own efforts to get a transaction decided.
     pub fn stop(&mut self, cx: &mut Context, stamp: Stamp) {
         cx.timers.cancel(stamp, Timer::Finish);
-        self.waiting.remove(stamp);
         if let Some(&(_, tag)) = self.running.get(&stamp.id) {
             self.session.cancel(tag);
             self.forget(tag);
@@ -246,14 +237,6 @@ impl Resolver {
             || !has_verdict && cx.now >= stuck_at
         {
             finishers.give_up(cx, table, handle);
-        } else if has_verdict && !finishers.has_room() {
-            let is_first = header.shards().next() == Some(cx.me.shard);
-            let priority = Priority {
-                is_idle: !entry.pending.usage.is_in_the_way(),
-                epoch: cx.epoch_of(stamp),
-                turn: cx.turn(stamp) + if is_first { 0 } else { 6 },
-            };
-            return finishers.waiting.insert(stamp, priority);
         } else if has_verdict {
             let left_to = left_to(cx, entry);
             finishers.start(cx, &header, left_to, deadline);
@@ -296,11 +279,6 @@ impl Resolver {
             {
                 self.finishers.give_up(cx, table, handle);
             }
-        }
-        while self.finishers.has_room()
-            && let Some(stamp) = self.finishers.waiting.pop()
-        {
-            self.finish_if_open(cx, table, stamp);
         }
         proved
     }

@@ -7,7 +7,6 @@ mod decide;
 mod fetch;
 mod finisher;
 mod missed;
-mod waiting_finishers;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
