@@ -24,6 +24,8 @@ pub(super) struct Heard {
     pub is_not_ready: bool,
     /// It has the part, and was waiting for another transaction.
     pub is_blocked: bool,
+    /// It has said that it lacks the part.
+    pub has_lacked: bool,
     /// It gets the part again if it says that it lacks it.
     pub is_offered_part: bool,
     /// It held the part when it acked, whatever it had refused before.
@@ -67,7 +69,7 @@ impl Participant {
 
     /// Whether an honest replica has said that it could not vote at once.
     fn is_obstructed(&self) -> bool {
-        self.count(|heard| heard.is_blocked || heard.refusal.is_some()) >= VOUCH
+        self.count(|heard| heard.is_blocked || heard.has_lacked || heard.refusal.is_some()) >= VOUCH
     }
 
     /// Whether replicas have refused the part for its author's quota, and the rest seem to be no quorum.
@@ -99,6 +101,7 @@ impl Participant {
     ) {
         let heard = &mut self.seats[from.seat.index()];
         heard.has_replied = true;
+        heard.has_lacked |= matches!(reply, Reply::Lacks { .. });
         match reply {
             Reply::Ack(ack) => self.hear_ack((header, started), from, *ack, context),
             Reply::Outcome(signed) => self.hear_outcome(header, from, *signed, context),
