@@ -40,14 +40,46 @@ further tick costs more than the read.
 ## Sharing the readers
 
 **Our first bounds were only for each member:** eight shares of errands out at once, each of which ends when it has cost
-enough. Six of the simulator's attacks then failed, five of them rightly. A crowd of 102 had 816 reads of 1 MB served at
+enough. Six of the simulator's tests then failed, and most of them rightly. A crowd of 102 had 816 reads of 1 MB served at
 once, the cap on large requests no longer applied, and a check was refused for the budget that its own errand had used.
 So there is now a bound on all jobs together, and shares are dealt first to whoever has had the least. Errands run under
 the tick's cap, apart from one job at a time. One that the cap cuts short waits for that job, and is charged to the same
 budgets for large work as on the voting thread.
 
-The sixth test has the stopwatch say that a request takes the voting thread 50 ms, which it no longer does with readers.
-It now names a replica without them, and has a twin for one with them.
+Two tests had to change. One has the stopwatch say that a request takes the voting thread 50 ms, which it no longer does
+with readers. It now names a replica without them, and has a twin for one with them. The other counted on a flood of large
+reads to use up a member's budget for large work. Readers find out under the cap that a read is large, so there the flood
+uses up its budget for reading first, and more of its later parts are served. That test now holds the sum to its old bound.
+
+## Figures
+
+Replays were made in turn, one each, on four cores of a machine whose load was 30 to 80. *Before* is the build with the
+sealer, and *after* also has [families](families.md) and a few unrelated changes. The tape is Harbor's, under attack.
+
+| for a part | before | after |
+|---|---|---|
+| voting thread, in lookups | 24.9, 24.2, 22.4 | 20.8, 22.5, 21.0 |
+| the same in µs | 45.6, 45.8, 39.5 | 38.0, 43.0, 42.4 |
+| of the µs, fetching ahead | 5.6, 5.7, 4.8 | none |
+| all threads, in lookups | 64.8, 64.1, 58.6 | 58.4, 61.7, 59.1 |
+| with `--one-thread`: the voting thread, in lookups | 45.7, 44.2, 48.4 | 43.2, 44.5, 49.9 |
+
+So the voting thread gains about a tenth there, which is near what the rig can show, and a replica on one thread neither
+gains nor loses. **We had expected more:** the study estimated 9 µs. Voting itself is no cheaper. We think that it still
+misses the cache for each key's slot, which only a new table of keys can mend.
+
+On the tape of [listings beside writes](families.md#figures), a part with a range now votes a tick later than it was
+recorded to, so that took a new tape. These are two replays of each. The last column also has the sealer and the checks at
+intake, which do not touch the stages shown.
+
+| µs for a part | 1cb37133 | families | and readers |
+|---|---|---|---|
+| requests, late reads and fetching ahead | 31.9, 33.8 | 26.2, 24.3 | 8.9, 8.2 |
+| voting | 17.5, 18.7 | 11.8, 10.9 | 7.5, 6.7 |
+| the readers' threads, or the store's for fetching | 2.5, 2.7 | 2.7, 2.6 | 20.9, 20.1 |
+
+The work has moved, and has not shrunk: a scan still costs a new iterator of RocksDB's. We did not measure the tick of
+latency that the ordinary transaction no longer waits.
 
 ## What is left on the voting thread
 
@@ -55,7 +87,7 @@ It now names a replica without them, and has a twin for one with them.
 - Counters, credit and everything that is spilled. These go through the cache, which an errand has filled, but can still
   meet the disk: the counters of a credit limit are not fetched ahead.
 - Snapshots from before a restart, for the minute that they last.
-- Finding out whether a part that was cut short by its author may keep its place.
+- Finding out whether a part that has aborted may keep its place at its keys.
 
 One errand reads its keys one after another, where a fetch had 32 threads. So a single part with hundreds of cold keys
 takes longer than it did, though it holds up no other member's vote. We did not measure a store that is larger than memory.

@@ -48,7 +48,8 @@ fn vote_after_a_rival(draft: &Draft, is_applied: bool) -> Option<Decision> {
     assert_eq!(world.health(slow).applied >= closing, is_applied);
     assert_eq!(world.vote(slow, &header), None);
     world.release_reports(slow);
-    world.run_until(|world| world.vote(slow, &header).is_some());
+    // One that only doubted its rows would abstain, and vote no much later.
+    world.run_for(ms(20));
     let vote = world.vote(slow, &header);
     world.settle();
     vote
