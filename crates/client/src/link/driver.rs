@@ -373,15 +373,9 @@ impl Driver {
         self.limit.finish(permit, done.map(|done| Feedback { done, reported, lag: self.lag }), now);
     }
 
-    /// How long an outcome may wait for a ride. One soon comes while other work is under way, and a packet is dear
-    /// even where processors are not.
-    fn outcome_patience(&self) -> Option<Duration> {
-        let least = if self.session.in_flight() > 0 { LONGEST_ROUND / 2 } else { Duration::ZERO };
-        Some(self.cadence.patience().max(least) * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND)
-    }
-
     fn send(&mut self, requests: Vec<(ReplicaId, Request)>) {
-        let patience = self.outcome_patience();
+        let patience =
+            Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
         let sent_at = std::time::Instant::now();
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in requests {
