@@ -1,5 +1,5 @@
-# Every target but `core` builds the whole workspace with the release profile. Another profile, or another
-# set of packages and so of features, would compile RocksDB again, which takes half a CPU-hour.
+# Every target but `core`, `smoke` and `optimised` builds the whole workspace with the release profile. Another
+# profile, or another set of packages and so of features, would compile RocksDB again, which takes half a CPU-hour.
 CARGO_FLAGS := --release --workspace --locked
 
 TOOLS := $(CURDIR)/target/test-tools/bin
@@ -10,11 +10,19 @@ ifeq ($(MAKELEVEL),0)
 export PATH := $(PATH):$(HOME)/.cargo/bin
 endif
 
-.PHONY: build core demo dist fuzz install-python lint matrix planted promises quick setup slow-tests
+.PHONY: build core demo dist fuzz install-python lint matrix optimised planted promises quick setup slow-tests
 .PHONY: smoke test test-dist test-docs test-fresh-system test-python test-tools wheel
 
 build: setup
 	cargo build $(CARGO_FLAGS)
+
+# The two programs, each optimised as a whole, as the packages have them. They take up to a tenth less processor time.
+# `build` does not do this, since it takes several times as long, and shares nothing with the tests' build, not even
+# RocksDB. Use it to measure or to deploy. `LTO=thin` is quicker, and gains less. journal/build-settings.md has the figures.
+LTO ?= fat
+optimised: setup
+	cargo build $(CARGO_FLAGS) --bin ledgerline --bin ledgerline-replica \
+		--config 'profile.release.lto="$(LTO)"' --config profile.release.codegen-units=1
 
 demo: build
 	target/release/ledgerline demo
@@ -55,7 +63,7 @@ smoke:
 
 # Everything is built first, and then every part is checked, even if another fails. A large machine works on
 # the parts side by side. journal/a-quicker-suite.md has the timings.
-BUILT := $(MAKE) --no-print-directory --assume-old=build --assume-old=wheel --assume-old=install-python
+BUILT := $(MAKE) --no-print-directory --assume-old=build --assume-old=optimised --assume-old=wheel --assume-old=install-python
 # A test of a real cluster mostly waits, and uses about a third of a core. This makes 2 on 2 cores, and 47 on 32.
 TESTS_AT_ONCE ?= $(shell echo $$(( (3 * $$(nproc) - 1) / 2 )))
 test:
@@ -85,7 +93,7 @@ slow-tests: build
 	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS) --profile slow --run-ignored only
 
 # A tarball, a Debian package and a wheel, in dist/.
-dist: build wheel
+dist: optimised wheel
 	scripts/dist.sh
 
 # Follows docs/start/install.md from the tarball and the wheel, and follows the packaged manual's links.

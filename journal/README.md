@@ -102,6 +102,8 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [How fast shard verdicts are](verdicts-speed.md), beside the protocol that they replaced
 - [How fast the whole is, after the work on costs](speed-of-the-whole.md)
 - [The scan in each ruling](the-scan-in-each-ruling.md)
+- [What a transaction need not ask, send or write](needless-work.md)
+- [Optimising the programs as a whole](build-settings.md)
 - [Tapes: one replica's input, replayed](tapes.md), with a study of a272ed92 and a profile by stage
 
 ## Liars, overload and faults

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Packs what `make build wheel` built into dist/: a tarball, a Debian package, a wheel, and their checksums.
+# Packs what `make optimised wheel` built into dist/: a tarball, a Debian package, a wheel, and their checksums.
 set -eu
 cd "$(dirname "$0")/.."
 umask 022
