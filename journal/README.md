@@ -45,7 +45,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [A commit on five votes, and deciding with four replicas](four-replicas.md). *Gone:* the commit on five votes, ties and the waiver ([bug 37](bugs/37-ties.md))
 - [A second fault that lasts, and the replica that comes back](coming-back.md). *Gone:* ties, and the planned stop ([bug 37](bugs/37-ties.md))
 - [A feed that is cut on demand](change-feed.md)
-- [Reading a whole table](whole-tables.md)
+- [Reading a whole table](whole-tables.md), and [an independent check of it](whole-tables-checked.md)
 - [Backup, audit and formats](backup-and-audit.md). *Gone:* backups from the middle of an epoch ([bug 15](bugs/15-lost-shard.md)), and the log that a restore wrote ([bug 2](bugs/02-empty-folders.md))
 - [Giving the replica rooms](replica-layout.md)
 - [Quotas that add up](long-ticks.md)

@@ -25,6 +25,7 @@ A read lasts 5 s. If two replicas are still searching then, it ends with an empt
 query, and the next read joins the same search. One is not enough: a liar could then hide an outage for good.
 Replicas finish minutes apart, so each keeps its page while it is asked for. When a member needs room for another search, the
 *cheapest* page goes. Dropping the least recently used one would let a quick listing starve a slow one of the same member.
+That choice [leaked](bugs/534-probing-a-listing.md), and [a check](whole-tables-checked.md) has changed it.
 
 What remains is time and cost, as with the feed: they show roughly how many rows were passed.
 
@@ -89,6 +90,5 @@ The model passed 60 seeds. Seven bugs are planted in `tables.toml`.
 
 ## Not built
 
-- A search is not charged for deleted rows that the store passes. It takes one thread for each member at most.
 - No estimate of what is left is given, since that would count others' records.
 - Seeded draws of the general simulator do not list tables. `testkit/sim/tests/tables` has its own model.

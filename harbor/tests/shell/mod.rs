@@ -1,6 +1,7 @@
 //! Harbor's commands, as a script would run them.
 
 mod days;
+mod exporting;
 mod failures;
 mod keeping;
 mod older_charter;

@@ -216,6 +216,18 @@ impl Snapshot for Kept {
         Past(&self.0.contents(), self.1).scan(from, before, visit);
     }
 
+    fn scan_counting(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) -> usize {
+        let mut end = before.to_vec();
+        self.scan(from, before, &mut |key, value| {
+            let flow = visit(key, value);
+            if flow.is_break() {
+                end = [key, &[0]].concat();
+            }
+            flow
+        });
+        self.0.contents().rows.range::<[u8], _>(between(from, &end)).count()
+    }
+
     /// It passes deleted rows anew each time. No simulation deletes so many that this would matter.
     fn scan_within(
         &self,

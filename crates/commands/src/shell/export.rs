@@ -16,7 +16,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use futures::future::try_join_all;
-use ledgerline_client::{Epoch, Error, Expiry, Key, RangeRead, Transaction, Value, limits};
+use ledgerline_client::{
+    Epoch, Error, Expiry, Key, KeyRange, RangeRead, Transaction, Value, limits,
+};
 use serde_json::json;
 
 use self::drafts::{Drafts, cut};
@@ -48,7 +50,7 @@ pub async fn run(member: &Member, Arguments { prefixes, out }: Arguments) -> any
         let range = range_under(member.stored(prefix).await?.as_str());
         let scope = member.charter().scope(range.prefix.as_str()).map_err(Error::Denied);
         scope.map_err(|error| member.explain(error, [range.prefix.as_str()]))?;
-        are_groups &= member.charter().locate_range(&range).is_ok();
+        are_groups &= !needs_listing(member, &range);
         stored.push(range.prefix.to_string());
     }
     stored.sort();
@@ -63,6 +65,16 @@ pub async fn run(member: &Member, Arguments { prefixes, out }: Arguments) -> any
         return Ok(say_json(&json!({ "records": records, "one_snapshot": true }))?);
     }
     Ok(say(format!("Exported {}, from one snapshot.", count(records, "record")))?)
+}
+
+/// A scan reads only records, within one group, and only for a member that may read all that the range could hold.
+fn needs_listing(member: &Member, range: &KeyRange) -> bool {
+    let charter = member.charter().at(member.client.now());
+    let Ok(group) = charter.locate_range(range) else { return true };
+    charter.in_good_standing(member.client.member()).is_some_and(|it| {
+        let scope = charter.scope(range.prefix.as_str());
+        !group.may_read(it) && scope.is_ok_and(|scope| !scope.readable_by(it).is_empty())
+    })
 }
 
 async fn print(member: &Member, prefixes: &[String]) -> anyhow::Result<()> {

@@ -103,6 +103,11 @@ pub trait Snapshot: Send + Sync {
 
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
 
+    /// The same, and says how many rows the store has passed: those that it visited, and those that are deleted,
+    /// replaced or newer. Unlike [`scan_within`](Self::scan_within) it never gives up, since the store finds no way
+    /// past the deleted rows of a state that is no longer pinned.
+    fn scan_counting(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) -> usize;
+
     /// Reads the keys, and gives each row with its key's place. Their waits for the disk may overlap. No more are
     /// begun once they fill the room.
     fn fetch(&self, keys: Vec<Vec<u8>>, mut room_bytes: usize) -> Vec<(usize, Option<Vec<u8>>)> {

@@ -57,8 +57,8 @@ struct Search {
     seal: Epoch,
     query: TableQuery,
     askers: VecDeque<Read>,
+    began_at: Timestamp,
     asked_at: Timestamp,
-    work_bytes: usize,
     state: State,
 }
 
@@ -78,9 +78,9 @@ impl Holds {
         held.drain(..held.len().saturating_sub(HOLDS));
     }
 
-    /// Takes and lets go of snapshots. They keep replaced rows on the disk, so none is held when that is needed.
+    /// Takes and lets go of snapshots. They keep replaced rows on the disk, so none is held once members are rationed.
     fn review(&mut self, cx: &Context) {
-        let needs_disk = cx.is_short_of_disk() || cx.ledger.metadata().copying.is_some();
+        let needs_disk = cx.ledger.room.is_rationed() || cx.ledger.metadata().copying.is_some();
         let applied = Some(cx.ledger.applied());
         if !needs_disk && std::mem::replace(&mut self.reviewed_at, applied) == applied {
             return;
@@ -154,7 +154,7 @@ impl TablePages {
             reader.end_stride(cx, *member);
             reader.searches.retain_mut(|search| search.answer(cx, disclosures, *member));
             reader.begin_stride(cx, *member);
-            !reader.searches.is_empty()
+            !reader.searches.is_empty() || !reader.share.is_open(SHARE, cx.now)
         });
     }
 }
@@ -173,7 +173,8 @@ fn require_sight(
 }
 
 impl Reader {
-    /// The search for a page, which is begun if need be. To make room, the page that was cheapest to find is dropped.
+    /// The search for a page, which is begun if need be. To make room, the page that has been asked for over the shortest
+    /// time is dropped. The member can tell which has gone, so that must not depend on what any search has passed.
     fn search(
         &mut self,
         cx: &mut Context,
@@ -185,14 +186,18 @@ impl Reader {
         if let Some(place) = searches.iter().position(|it| it.seal == seal && it.query == query) {
             return Ok(&mut searches[place]);
         }
+        if let Some(place) = searches.iter().position(|it| it.is_followed_by(seal, &query)) {
+            cx.jobs.free(searches.remove(place));
+        }
         if searches.len() == SEARCHES {
-            let spare = (0..SEARCHES).filter(|it| searches[*it].is_found());
-            let cheapest = spare.min_by_key(|it| searches[*it].work_bytes);
-            cx.jobs.free(searches.remove(cheapest.ok_or(Refusal::Throttled)?));
+            let spare = searches.iter().enumerate().filter(|(_, it)| it.is_found());
+            let least = spare.min_by_key(|(_, it)| (it.asked_at.since(it.began_at), it.began_at));
+            let (place, _) = least.ok_or(Refusal::Throttled)?;
+            cx.jobs.free(searches.remove(place));
         }
         let (state, askers) = (State::Waiting(scan(query.clone())), VecDeque::new());
-        let asked_at = cx.now;
-        searches.push_back(Search { seal, query, askers, asked_at, work_bytes: 0, state });
+        let (began_at, asked_at) = (cx.now, cx.now);
+        searches.push_back(Search { seal, query, askers, began_at, asked_at, state });
         Ok(searches.back_mut().expect("it has just been added"))
     }
 
@@ -202,7 +207,8 @@ impl Reader {
             Some((place, ticket.take()?))
         });
         let Some((place, (progress, work_bytes))) = ended else { return };
-        cx.spend_work(Party::Member(member), work_bytes);
+        // Deleted rows can make a stride of any length. Searches then wait for it to be paid, and other reads do not.
+        cx.spend_work(Party::Member(member), work_bytes.min(SHARE.burst as usize));
         self.share.charge(SHARE, work_bytes as u64, cx.now);
         let search = self.searches.remove(place).expect("it has just been found");
         let state = match progress {
@@ -210,8 +216,7 @@ impl Reader {
             Progress::Page(page, digest) => State::Found(page, digest),
             Progress::Damaged => return cx.ledger.condemn("a row does not decode"),
         };
-        let work_bytes = search.work_bytes + work_bytes;
-        self.searches.push_back(Search { state, work_bytes, ..search });
+        self.searches.push_back(Search { state, ..search });
     }
 
     fn begin_stride(&mut self, cx: &mut Context, member: MemberId) {
@@ -226,7 +231,9 @@ impl Reader {
         }
         let mut search = self.searches.remove(place).expect("it has just been found");
         if let State::Waiting(scan) = search.state {
-            search.state = State::Striding(cx.jobs.start(Plane::Archive, move || scan.stride()));
+            let draw = cx.fresh_nonce();
+            let stride = move || scan.stride(draw);
+            search.state = State::Striding(cx.jobs.start(Plane::Archive, stride));
         }
         self.searches.push_back(search);
     }
@@ -235,6 +242,13 @@ impl Reader {
 impl Search {
     fn is_found(&self) -> bool {
         matches!(self.state, State::Found(..))
+    }
+
+    /// Whether a query is for the page after this one, which the member then has no more need of.
+    fn is_followed_by(&self, seal: Epoch, next: &TableQuery) -> bool {
+        let State::Found(page, _) = &self.state else { return false };
+        (self.seal, &self.query.prefix) == (seal, &next.prefix)
+            && page.rows.last().is_some_and(|last| next.after.as_ref() == Some(&last.key))
     }
 
     fn is_striding(&self) -> bool {

@@ -14,6 +14,10 @@ use crate::state::schema::{self, Stored};
 /// A stride ends after the row that takes its cost past this, so that other readers get their turns.
 const STRIDE_BYTES: usize = 4 << 20;
 
+/// A stride costs up to this much more than it has read, by a secret draw. A member can tell how many strides a search
+/// took, and what it was charged. If those were exact, it could find another's key by moving `after` across it.
+const BLUR_BYTES: u64 = 256 << 10;
+
 /// After so many rows that are not for the asker, it is worth seeking past the rest of their run. That costs as much again.
 const ROWS_BEFORE_A_LEAP: usize = 32;
 const LEAP_WORK_BYTES: usize = ROWS_BEFORE_A_LEAP * ROW_WORK_BYTES;
@@ -64,11 +68,12 @@ impl Scan {
         Box::new(Scan { snapshot, charter, member, seal, query, from, found })
     }
 
-    /// Takes one stride, and says what that cost, in bytes of reading.
-    pub fn stride(mut self: Box<Scan>) -> (Progress, usize) {
+    /// Takes one stride, and says what that cost, in bytes of reading. No member may foresee the `draw`.
+    pub fn stride(mut self: Box<Scan>, draw: u64) -> (Progress, usize) {
         let (charter, prefix) = (self.charter.clone(), self.query.prefix.clone());
         let sight = charter.sight(self.member, prefix.as_str(), self.seal).expect("it was checked");
-        let (owned, mut cost) = (charter.owned_in(self.seal, self.query.shard), 0);
+        let owned = charter.owned_in(self.seal, self.query.shard);
+        let mut cost = (draw % BLUR_BYTES) as usize;
         let more = loop {
             match self.run(&sight, owned, &mut cost) {
                 Stop::End => break false,
@@ -95,8 +100,9 @@ impl Scan {
         }
         let limit = (self.query.limit as usize).min(limits::TABLE_ROWS);
         let (found, mut stop, mut passed) = (&mut self.found, Stop::End, 0);
-        let mut last_leap = String::new();
+        let (mut last_leap, mut visited) = (String::new(), 0);
         let mut visit = |row: &[u8], value: &[u8]| {
+            visited += 1;
             *cost += ROW_WORK_BYTES + row.len() + value.len();
             let Ok(key) = str::from_utf8(&row[1..]) else { return Some(Stop::Damaged) };
             if sight.shows(key) && owned.has(key) {
@@ -119,14 +125,12 @@ impl Scan {
             }
             (*cost >= STRIDE_BYTES).then(|| Stop::GoOnAt(schema::just_after(row)))
         };
-        self.snapshot.scan(&from, &before, &mut |row, value| match visit(row, value) {
-            Some(why) => {
-                stop = why;
-                ControlFlow::Break(())
-            }
-            None => ControlFlow::Continue(()),
+        let rows = self.snapshot.scan_counting(&from, &before, &mut |row, value| {
+            let Some(why) = visit(row, value) else { return ControlFlow::Continue(()) };
+            stop = why;
+            ControlFlow::Break(())
         });
-        *cost += LEAP_WORK_BYTES;
+        *cost += LEAP_WORK_BYTES + rows.saturating_sub(visited) * ROW_WORK_BYTES;
         stop
     }
 }

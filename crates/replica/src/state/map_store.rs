@@ -43,6 +43,11 @@ impl Snapshot for Handle {
         self.0.scan(None, from, before, visit);
     }
 
+    fn scan_counting(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) -> usize {
+        self.scan(from, before, visit);
+        0
+    }
+
     fn scan_within(&self, range: Range<&[u8]>, most: usize, visit: &mut Visit<'_>) -> Scanned {
         self.0.scan_within(None, range, most, visit)
     }

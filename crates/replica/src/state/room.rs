@@ -187,7 +187,7 @@ impl Room {
         self.bytes_for_data() <= 2 * self.rationed_bytes()
     }
 
-    fn is_rationed(&self) -> bool {
+    pub fn is_rationed(&self) -> bool {
         self.bytes_for_data() <= self.rationed_bytes()
     }
 

@@ -20,6 +20,20 @@ const SURVEYED_FROM_ROWS: usize = 4_096;
 const SURVEY_ROWS: usize = 2 * limits::SCAN_ROWS;
 const SURVEY_BYTES: usize = 4 * limits::SCAN_BYTES;
 
+/// What RocksDB counts as an iterator passes it. The older rows are those that it has shown, and those that were replaced.
+const OLDER_ROWS: PerfMetric = PerfMetric::InternalKeySkippedCount;
+const DELETED_ROWS: PerfMetric = PerfMetric::InternalDeleteSkippedCount;
+const NEWER_ROWS: PerfMetric = PerfMetric::InternalRecentSkippedCount;
+
+/// Gives a function that says how many such rows this thread has passed since it last said.
+fn tally<const N: usize>(metrics: [PerfMetric; N]) -> impl FnMut() -> usize {
+    set_perf_stats(PerfStatsLevel::EnableCount);
+    let counts = PerfContext::default();
+    let count = move || metrics.iter().map(|it| counts.metric(*it) as usize).sum::<usize>();
+    let mut counted = count();
+    move || count() - std::mem::replace(&mut counted, count())
+}
+
 /// What an iterator comes to, after the deleted and replaced rows that it has passed on the way.
 enum Stop<'a> {
     Row(&'a [u8], &'a [u8]),
@@ -74,15 +88,7 @@ impl Database {
         range: Range<&[u8]>,
         mut visit: impl FnMut(usize, Stop<'_>) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
-        set_perf_stats(PerfStatsLevel::EnableCount);
-        let counts = PerfContext::default();
-        let count = || {
-            let skipped =
-                [PerfMetric::InternalKeySkippedCount, PerfMetric::InternalDeleteSkippedCount];
-            skipped.into_iter().map(|metric| counts.metric(metric) as usize).sum::<usize>()
-        };
-        let mut counted = count();
-        let mut passed = || count() - std::mem::replace(&mut counted, count());
+        let mut passed = tally([OLDER_ROWS, DELETED_ROWS]);
         options.set_iterate_upper_bound(range.end);
         let ending = self.attempt(|rocks| {
             let mut rows = rocks.raw_iterator_opt(options);
@@ -168,6 +174,12 @@ impl Snapshot for Lent {
     /// It goes through much that no one will ask for again.
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
         self.0.scan_with(false, from..before, visit);
+    }
+
+    fn scan_counting(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) -> usize {
+        let mut passed = tally([OLDER_ROWS, DELETED_ROWS, NEWER_ROWS]);
+        self.scan(from, before, visit);
+        passed()
     }
 
     fn scan_within(

@@ -497,6 +497,29 @@ fn deleted_rows_cut_a_scan_short_only_until_the_store_has_found_a_way_past_them(
     assert_eq!(scan_within(&store, Some(Epoch(1)), all(), usize::MAX).unwrap().len(), 100_001);
 }
 
+#[test]
+fn a_snapshot_that_is_no_longer_pinned_counts_the_deleted_and_newer_rows_that_it_passes() {
+    let directory = TempDir::new().unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
+    store.write(vec![put(numbered(100_000), "")]);
+    put_and_delete(&mut store, 0..50_000, 1);
+    let (before, after) = (store.snapshot(Some(Epoch(1))), store.snapshot(Some(Epoch(2))));
+    [1, 2].into_iter().for_each(|epoch| store.unpin(Epoch(epoch)));
+    store.write((50_000..80_000).map(|number| put(numbered(number), "")).collect());
+    make_durable(&mut store, 3);
+    let count = |snapshot: &dyn Snapshot, from: u32, before: u32| {
+        let mut visited = 0;
+        let passed = snapshot.scan_counting(&numbered(from), &numbered(before), &mut |_, _| {
+            visited += 1;
+            ControlFlow::Continue(())
+        });
+        (visited, passed)
+    };
+    assert!(matches!(count(&*after, 0, 50_000), (0, 50_000..=100_001)));
+    assert!(matches!(count(&*after, 50_000, 100_001), (1, 30_000..=30_001)));
+    assert_eq!(count(&*before, 0, 50_000).0, 50_000);
+}
+
 /// The keys in a range of a job's snapshot, unless it is cut short.
 fn scan_lent(
     snapshot: &dyn Snapshot,

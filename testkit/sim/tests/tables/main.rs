@@ -1,17 +1,20 @@
 //! Reading a whole table: a script for each rule, and a seeded model of them together.
 
 mod model;
+mod probes;
 mod scripts;
 
 use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::{
     Answer, Draft, Epoch, Key, Kind, Level, MemberId, Query, Refusal, Request, Revocation, ShardId,
-    TablePage, TableQuery, TableTerms, Target, Terms, Timestamp, Violation, Write,
+    TablePage, TableQuery, TableTerms, Target, Terms, Timestamp, Violation, Write, limits,
 };
 use ledgerline_sim::{Setup, World, ms, raw};
 
 const READER: MemberId = MemberId(1);
 const WRITER: MemberId = MemberId(0);
+
+const SHARD: ShardId = ShardId(0);
 
 /// The place of `mail` among a world's tables.
 const MAIL: usize = 3;
@@ -42,6 +45,23 @@ fn commit(world: &mut World, writes: impl IntoIterator<Item = (Key, Write)>) -> 
         }
     }
     panic!("a write keeps failing");
+}
+
+fn write_all(world: &mut World, keys: impl Iterator<Item = String>, write: Write) {
+    let bytes = if let Write::Put(value) = &write { value.len() } else { 0 };
+    let writes = Vec::from_iter(keys.map(|key| (key.into(), write.clone())));
+    for writes in writes.chunks(((4 << 20) / bytes.max(1)).min(limits::PART_KEYS)) {
+        commit(world, writes.to_vec());
+        world.run_for(ms(300));
+    }
+}
+
+fn put_all(world: &mut World, keys: impl Iterator<Item = String>, bytes: usize) {
+    write_all(world, keys, Write::Put(vec![7; bytes].into()));
+}
+
+fn mail(to: &str, ids: impl Iterator<Item = usize>) -> impl Iterator<Item = String> {
+    ids.map(move |id| format!("mail/{id:05}/{to}/m0"))
 }
 
 /// Waits for the seal of all that has been saved.

@@ -5,24 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ledgerline_adversary::LiarKind;
-use ledgerline_protocol::{Message, Reply, Subject, limits};
+use ledgerline_protocol::{Message, Reply, Subject};
 use ledgerline_sim::{Fate, Hardware, client, replica};
 
 use crate::*;
-
-const SHARD: ShardId = ShardId(0);
-
-fn put_all(world: &mut World, keys: impl Iterator<Item = String>, bytes: usize) {
-    let writes = Vec::from_iter(keys.map(|key| (key.into(), Write::Put(vec![7; bytes].into()))));
-    for writes in writes.chunks(((4 << 20) / bytes.max(1)).min(limits::PART_KEYS)) {
-        commit(world, writes.to_vec());
-        world.run_for(ms(300));
-    }
-}
-
-fn mail(to: &str, ids: impl Iterator<Item = usize>) -> impl Iterator<Item = String> {
-    ids.map(move |id| format!("mail/{id:05}/{to}/m0"))
-}
 
 fn keys(page: &TablePage) -> Vec<String> {
     page.rows.iter().map(|row| row.key.to_string()).collect()
@@ -169,11 +155,11 @@ fn no_asking_keeps_a_seal_for_good() {
 }
 
 #[test]
-fn a_disk_that_runs_short_holds_nothing() {
+fn a_disk_holds_nothing_once_it_is_rationed() {
     let (mut world, seal, _) = small(setup());
     hold(&mut world, seal);
     world.run_for(ms(70_000));
-    SHARD.replicas().for_each(|it| world.leave_only_slack(it, 0));
+    SHARD.replicas().for_each(|it| world.leave_of_the_reserve(it, 24 << 20));
     world.run_for(ms(2_000));
     world.make_room();
     world.run_for(ms(2_000));

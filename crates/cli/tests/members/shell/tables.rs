@@ -67,6 +67,8 @@ fn an_export_has_just_what_its_member_may_read_and_imports_elsewhere() {
     );
     let exported = fs::read_to_string(desk.file("own")).unwrap();
     assert_eq!(lines(&exported), lines(&own));
+    // The group has another's record too, so it could not be scanned.
+    assert_eq!(desk.said("export mail/7").trim_end(), record("mail/7/m0".into()).trim_end());
     desk.fails("export secret --out none", 5, "is read by: hospital");
     desk.fails("export letters", 5, "no such table");
     desk.fails("export secret.by_id", 1, "follows from another table");
