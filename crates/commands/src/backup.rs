@@ -13,8 +13,8 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use ledgerline_protocol::{Charter, Key, Report, Timestamp, Verifier};
-use ledgerline_replica::{Checked, Compared, SealedCopy};
-use ledgerline_storage::{Backup, RocksStore, Transfer};
+use ledgerline_replica::{Checked, Compared, Flaw, SealedCopy};
+use ledgerline_storage::{Backup, BackupError, Rereading, RocksStore, Transfer, Unread};
 use ledgerline_transport::read_charter;
 
 use self::opening::{open, require_level};
@@ -36,6 +36,9 @@ pub enum Arguments {
         /// Fail, though the backup is kept, if the replica's newest seal is older than this.
         #[arg(long, value_name = "TIME", default_value = "5m", value_parser = humantime::parse_duration)]
         max_age: Duration,
+        /// Read each file that backups share at least this often, to find any that has rotted. `0s` reads all now.
+        #[arg(long, value_name = "TIME", default_value_t = Rereading::default().period.into())]
+        reread_every: humantime::Duration,
     },
     /// Read a backup through, and check it against the seals.
     Check {
@@ -72,7 +75,9 @@ pub enum Arguments {
 
 pub fn run(arguments: Arguments, application: &dyn Application) -> anyhow::Result<()> {
     match arguments {
-        Arguments::Take { data, to, max_age } => take(&data, &to, max_age)?,
+        Arguments::Take { data, to, max_age, reread_every } => {
+            take(&data, &to, max_age, Rereading { period: *reread_every, ..Rereading::default() })?;
+        }
         Arguments::Check { backup, charter, against } => {
             let backup = open(&backup)?;
             check_rows(&backup, against.as_deref(), &Arc::new(read_charter(charter)?))?;
@@ -99,11 +104,11 @@ pub fn run(arguments: Arguments, application: &dyn Application) -> anyhow::Resul
 }
 
 /// A replica that is down, or whose seals have stopped, would give the same backup day after day.
-fn take(data: &Path, series: &Path, max_age: Duration) -> anyhow::Result<()> {
+fn take(data: &Path, series: &Path, max_age: Duration, rereading: Rereading) -> anyhow::Result<()> {
     let began = Timestamp::from(SystemTime::now());
     require_level(data)?;
-    let (backup, Transfer { copied_bytes, shared_bytes, found_damage }) =
-        Backup::take(data, series)?;
+    let (backup, Transfer { copied_bytes, shared_bytes, read_bytes, unread, found_damage }) =
+        Backup::take_with(data, series, rereading)?;
     if found_damage {
         tracing::warn!("the last backup is damaged, and so may those before it be. Check its disk");
     }
@@ -118,9 +123,18 @@ fn take(data: &Path, series: &Path, max_age: Duration) -> anyhow::Result<()> {
     );
     say(format!("Backed up shard {} at epoch {epoch} to {path}.", shard.0))?;
     say(format!("It has all that was saved before {}.", time(copy.as_of())))?;
-    Ok(say(format!(
-        "Copied {copied_bytes} bytes, and shared {shared_bytes} with the last backup."
-    ))?)
+    say(format!("Copied {copied_bytes} bytes, and shared {shared_bytes} with the last backup."))?;
+    say(match unread {
+        None => format!("Verified all {read_bytes} bytes."),
+        Some(Unread { bytes, sound_at }) => format!(
+            "Verified {read_bytes} bytes. The other {bytes} were last verified at {} or later.",
+            time(sound_at)
+        ),
+    })?;
+    if Timestamp::from(SystemTime::now()).since(copy.as_of()) > max_age {
+        tracing::warn!("the copy took so long that it is older than --max-age. Take another now");
+    }
+    Ok(())
 }
 
 fn check_rows(
@@ -144,6 +158,16 @@ fn check_rows(
 }
 
 fn check(backup: &Backup, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<RocksStore>> {
+    check_seals(backup, charter).inspect_err(|error| {
+        if matches!(error.downcast_ref(), Some(Flaw::Store(_)))
+            || matches!(error.downcast_ref(), Some(BackupError::Flaw(Flaw::Store(_))))
+        {
+            backup.suspect();
+        }
+    })
+}
+
+fn check_seals(backup: &Backup, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<RocksStore>> {
     let name = backup.path().display();
     let failed = || format!("{name} fails its check");
     let copy = backup.contents().with_context(failed)?;

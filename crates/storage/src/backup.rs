@@ -4,15 +4,22 @@
 //! manifest and links to those files are what a power loss would have left, and the replica takes
 //! no part in making them. `journal/backup-and-audit.md` has the alternatives.
 
+mod readings;
+mod taking;
+
+use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::{Epoch, ReplicaId, Report};
+use ledgerline_protocol::{ReplicaId, Report};
 use ledgerline_replica::{Flaw, SealedCopy};
 
+use self::readings::Readings;
+pub use self::readings::{Rereading, Unread};
+use self::taking::Taking;
 use crate::directory::FROZEN;
 use crate::store::space;
 use crate::{Condition, DataFolder, FolderError, Owner, RocksStore, VoteLog, aside, directory};
@@ -67,13 +74,25 @@ pub struct Transfer {
     pub copied_bytes: u64,
     /// Linked to the backup before, which had the same files.
     pub shared_bytes: u64,
-    /// The backup before is damaged, so nothing was linked to it.
+    /// Of both kinds, read from the backup's disk and found sound.
+    pub read_bytes: u64,
+    pub unread: Option<Unread>,
+    /// The backup before is damaged, so every file was read, and the damaged ones were copied again.
     pub found_damage: bool,
 }
 
 impl Backup {
     /// Backs up the replica in `data`, into a folder in `series` that is named for its epoch.
     pub fn take(data: &Path, series: &Path) -> Result<(Backup, Transfer)> {
+        Backup::take_with(data, series, Rereading::default())
+    }
+
+    /// The same, with another pace for reading again the files that backups share.
+    pub fn take_with(
+        data: &Path,
+        series: &Path,
+        rereading: Rereading,
+    ) -> Result<(Backup, Transfer)> {
         let data = DataFolder::open(data)?;
         fs::metadata(data.store()).map_err(at(&data.store()))?;
         let (owner, lock) = (data.owner()?, data.path().join(FROZEN));
@@ -92,56 +111,12 @@ impl Backup {
         let taken = freeze_at_seal(&data.store(), &frozen).and_then(|report| {
             // The output of a merge that is under way has been linked too, and is no part of the store.
             RocksStore::link_live_files(&frozen, &live).map_err(Flaw::from)?;
-            Backup::add(&data, &live, series, report.epoch)
+            let scratch = &links.join("scratch");
+            Taking { data: &data, frozen: &live, scratch, series, rereading }.add(report.epoch)
         });
         // Until they go, the links keep the space of files that the replica has deleted.
         remove(&links).and(remove(&series.join(UNFINISHED)))?;
         taken
-    }
-
-    /// Nothing gets a backup's name, or keeps it, unless it has just been read through.
-    fn add(
-        data: &DataFolder,
-        frozen: &Path,
-        series: &Path,
-        epoch: Epoch,
-    ) -> Result<(Backup, Transfer)> {
-        let (path, unfinished) = (series.join(format!("{:012}", epoch.0)), series.join(UNFINISHED));
-        if let Ok(backup) = Backup::open_sound(&path) {
-            return Ok((backup, Transfer::default()));
-        }
-        let copy = |earlier: Option<&DataFolder>| {
-            remove(&unfinished)?;
-            let folder = DataFolder::lock(&unfinished, data.owner()?)?;
-            folder.keep_level(DataFolder::level_in(data.path())?)?;
-            let twins = earlier.map(|it| it.store());
-            require_room(frozen, series, twins.as_deref())?;
-            let transfer = copy_store(frozen, &folder.store(), twins.as_deref())?;
-            folder.take_inventory(data, frozen, earlier)?;
-            match Backup::open_sound(&unfinished) {
-                Ok(_) => Ok(transfer),
-                Err(flaw) => Err(BackupError::Unsound(data.path().to_owned(), Box::new(flaw))),
-            }
-        };
-        let earlier = newest_in(series)?.and_then(|path| DataFolder::open_either(&path).ok());
-        let transfer = match copy(earlier.as_ref()) {
-            Err(BackupError::Unsound(..)) if earlier.is_some() => {
-                Transfer { found_damage: true, ..copy(None)? }
-            }
-            copied => copied?,
-        };
-        remove(&path)?;
-        fs::rename(&unfinished, &path).map_err(at(&path))?;
-        directory::sync(series).map_err(at(series))?;
-        Ok((Backup(DataFolder::open_either(&path)?), transfer))
-    }
-
-    /// Its files show damage since they were copied, and its rows damage from before.
-    fn open_sound(path: &Path) -> Result<Backup> {
-        let backup = Backup(DataFolder::open_either(path)?);
-        backup.check_files()?;
-        backup.contents()?.read_through()?;
-        Ok(backup)
     }
 
     /// Opens one backup, or the newest of a series.
@@ -169,7 +144,18 @@ impl Backup {
     /// Reads every file, as its replica would after a restore. Only that can check the MAC as well.
     pub fn check_files(&self) -> Result<()> {
         let matches = self.0.matches_inventory()?.ok_or(BackupError::NoInventory)?;
+        if !matches {
+            self.suspect();
+        }
         matches.then_some(()).ok_or(BackupError::OtherFiles)
+    }
+
+    /// Has the next backup of its series read every file, now that this one has been found damaged.
+    pub fn suspect(&self) {
+        let series = fs::canonicalize(self.path()).map(|it| it.with_file_name(""));
+        if let Err(error) = series.map_err(at(self.path())).and_then(|it| suspect_all_in(&it)) {
+            tracing::warn!(%error, "the next backup may share the damage, unless it has `--reread-every 0s`");
+        }
     }
 
     /// Whether it is a replica's own folder, which has a vote log and needs no inventory.
@@ -221,6 +207,11 @@ impl Backup {
     }
 }
 
+/// Any of them may become the newest, when others are deleted.
+fn suspect_all_in(series: &Path) -> Result<()> {
+    backups_in(series)?.values().try_for_each(|it| Readings::discard_from(it).map_err(at(it)))
+}
+
 /// A volume cannot be replaced, so it takes the files one by one. If that is cut short, they do not match the inventory.
 fn put_in_place(draft: &Path, store: &Path) -> io::Result<()> {
     if !draft.starts_with(store) {
@@ -257,10 +248,14 @@ fn paths_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
     fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
 }
 
+/// By their epochs.
+fn backups_in(series: &Path) -> Result<BTreeMap<u64, PathBuf>> {
+    let with_epoch = |path: PathBuf| Some((path.file_name()?.to_str()?.parse().ok()?, path));
+    Ok(paths_in(series).map_err(at(series))?.into_iter().filter_map(with_epoch).collect())
+}
+
 fn newest_in(series: &Path) -> Result<Option<PathBuf>> {
-    let epoch = |path: &PathBuf| path.file_name()?.to_str()?.parse::<u64>().ok();
-    let paths = paths_in(series).map_err(at(series))?.into_iter();
-    Ok(paths.filter(|path| epoch(path).is_some()).max_by_key(epoch))
+    Ok(backups_in(series)?.into_values().next_back())
 }
 
 fn is_data_file(path: &Path) -> bool {

@@ -8,6 +8,7 @@
 //! - `charter.toml`: the chain of charters, once it has been amended.
 //! - `charter-link-<version>.toml`: each later link, so that a change writes only what it adds.
 //! - `backup-key`, `inventory`: see `inventory.rs`.
+//! - `last-read`: see `backup/readings.rs`.
 //! - `parent`, `seeds`, `row-check`: see `seeds.rs`.
 //! - `revival`, `revival-findings.txt`: see `revival.rs`.
 //! - `damaged-<number>`: see `aside.rs`.

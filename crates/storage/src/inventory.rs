@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -31,9 +31,9 @@ fn checksum(listing: &Listing) -> Digest {
     Hasher::new("backup inventory").with(listing).finish()
 }
 
-fn digest_of(path: &Path) -> io::Result<Digest> {
+pub(crate) fn digest_of(path: &Path) -> io::Result<Digest> {
     let (mut hasher, mut chunk) = (Hasher::new("backup file"), Vec::new());
-    let mut file = File::open(path)?;
+    let mut file = BufReader::with_capacity(CHUNK_BYTES as usize, File::open(path)?);
     while (&mut file).take(CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
         hasher.add(&chunk);
         chunk.clear();
@@ -81,8 +81,12 @@ impl DataFolder {
     /// Whether its store has exactly the files of its inventory, whoever made that. `None` if it has
     /// no sound inventory.
     pub(crate) fn matches_inventory(&self) -> Result<Option<bool>, FolderError> {
-        let listed = self.listing().and_then(|(files, _)| borsh::from_slice(&files).ok());
-        listed.map(|files| self.holds_exactly(&files)).transpose()
+        self.listed_files().map(|files| self.holds_exactly(&files)).transpose()
+    }
+
+    /// The files of its inventory, whoever made that.
+    pub(crate) fn listed_files(&self) -> Option<Files> {
+        borsh::from_slice(&self.listing()?.0).ok()
     }
 
     fn holds_exactly(&self, files: &Files) -> Result<bool, FolderError> {

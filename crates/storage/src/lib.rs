@@ -19,7 +19,7 @@ mod upgrade;
 
 pub use aside::is_damage;
 #[cfg(feature = "store")]
-pub use backup::{Backup, BackupError, Transfer};
+pub use backup::{Backup, BackupError, Rereading, Transfer, Unread};
 pub use data_folder::{DataFolder, FolderError, Owner};
 pub use log::{Condition, VoteLog};
 pub use marks::Marking;

@@ -8,6 +8,7 @@ mod backlog;
 mod ballast;
 mod batch;
 mod census;
+pub(crate) mod checksums;
 mod fetching;
 mod flusher;
 mod gaps;

@@ -1,5 +1,6 @@
 //! `ledgerline backup`, of a replica that is running under load.
 
+mod costs;
 mod losing;
 mod reloading;
 mod restoring;
@@ -253,13 +254,18 @@ fn a_backup_with_any_file_damaged_is_neither_restored_nor_exported() {
     assert_eq!(printed_by(&ledgerline(["backup", "export", text(&backup), "--damaged"])), whole);
 }
 
-/// Changes a byte of a store's oldest file, and neither its length nor its time.
+/// Changes a byte of a store's oldest table.
 fn rot(store: &Path) {
     let files = files_in(store).into_iter().filter(|it| it.extension() == Some("sst".as_ref()));
-    let path = files.min().unwrap();
-    let (mut bytes, time) = (fs::read(&path).unwrap(), fs::metadata(&path).unwrap().modified());
-    bytes[10] ^= 1;
-    fs::write(&path, bytes).unwrap();
+    rot_file(&files.min().unwrap());
+}
+
+/// Changes a byte of a file, and neither its length nor its time.
+fn rot_file(path: &Path) {
+    let (mut bytes, time) = (fs::read(path).unwrap(), fs::metadata(path).unwrap().modified());
+    let place = if text(path).ends_with(".blob") { bytes.len() / 2 } else { 10 };
+    bytes[place] ^= 1;
+    fs::write(path, bytes).unwrap();
     fs::File::open(path).unwrap().set_modified(time.unwrap()).unwrap();
 }
 

@@ -149,11 +149,6 @@ impl<S: Store> SealedCopy<S> {
         Ok(found)
     }
 
-    /// Reads every row, for the store to hold against its checksums.
-    pub fn read_through(&self) -> Result<(), Flaw> {
-        self.visit(&[0], &[u8::MAX], |_, _| Ok(()))
-    }
-
     /// Reads every row of history and data, and holds them against the seals.
     pub fn check(&self, verifier: &mut Verifier) -> Result<Checked, Flaw> {
         let (charter, newest) = (verifier.charter().clone(), self.report());

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_replica::StoreError;
 
+use super::checksums::checksum;
 use super::options::BACKGROUND_JOBS;
 
 /// No record crosses the end of a block.
@@ -75,14 +76,12 @@ fn sound(manifest: &[u8]) -> usize {
     end
 }
 
-/// The size of the record that `bytes` begin with, if its checksum holds. That is a masked CRC-32C.
+/// The size of the record that `bytes` begin with, if its checksum holds.
 fn sound_record(bytes: &[u8]) -> Option<usize> {
     let [sum @ .., low, high, kind] = *bytes.first_chunk::<HEADER_BYTES>()?;
     let size = HEADER_BYTES + usize::from(u16::from_le_bytes([low, high]));
     let covered = bytes.get(HEADER_BYTES - 1..size).filter(|_| TYPES.contains(&kind))?;
-    let shift = |crc: u32, _| (crc >> 1) ^ ((crc & 1) * 0x82f6_3b78);
-    let crc = !covered.iter().fold(!0, |crc, byte| (0..8).fold(crc ^ u32::from(*byte), shift));
-    (crc.rotate_right(15).wrapping_add(0xa282_ead8).to_le_bytes() == sum).then_some(size)
+    (checksum(covered) == sum).then_some(size)
 }
 
 pub fn check(store: &Path) -> Result<(), StoreError> {
