@@ -305,9 +305,7 @@ impl RocksStore {
         directory::create(directory).map_err(failed)?;
         manifest::drop_torn_end(directory).map_err(failed)?;
         manifest::check(directory)?;
-        let (mut options, cache) = options::options(removal);
-        let [table_bytes, _] = space::bytes_in(directory);
-        options.set_disable_auto_compactions(!space::may_merge(directory, table_bytes));
+        let (options, cache) = options::options_for(directory, removal);
         let rocks = DB::open(&options, directory).map_err(classify)?;
         RocksStore::new(rocks, Some(row_key), Upkeep::new(cache, cache_bytes, removal))
     }

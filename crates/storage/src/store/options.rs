@@ -1,5 +1,6 @@
 //! How RocksDB is set up. `journal/{storage,store-costs,sorted-runs,merging}.md` have the measurements.
 
+use std::path::Path;
 use std::sync::Once;
 use std::thread;
 use std::time::Duration;
@@ -10,7 +11,9 @@ use rocksdb::{
 };
 use rustix::process::{Resource, getrlimit};
 
+use super::space;
 use super::upkeep::LEAST_CACHE_BYTES;
+use crate::directory;
 
 /// The format of tables. Left alone it would follow the library, and an operator could not go back to
 /// the build before. It may rise only with the charter's level.
@@ -28,12 +31,17 @@ pub const BLOB_BYTES: u64 = 512;
 /// Documents are in blob files, so the tables are a small share of the disk, and it costs little to
 /// have room for them twice. They are therefore merged in tiers, and not in levels, which rewrites them
 /// half as often. Merging begins at this many sorted runs, each of which is a filter to ask for an old key.
-const SORTED_RUNS: i32 = 12;
+pub const SORTED_RUNS: i32 = 12;
 
 /// A merge that copies documents can take hours. Its runs count against these limits all that
 /// time, beside as many new ones, and writes must not be slowed for that.
 const RUNS_THAT_SLOW_WRITES: i32 = 40;
 const RUNS_THAT_STOP_WRITES: i32 = 56;
+
+/// The limits that slow and stop writes, for a store that has so many more runs from a time without merges.
+pub fn limits_on_runs(piled_up: i32) -> [i32; 2] {
+    [RUNS_THAT_SLOW_WRITES, RUNS_THAT_STOP_WRITES].map(|it| it.saturating_add(piled_up))
+}
 
 /// One flush and two merges, so that small runs do not pile up while the largest is rewritten.
 pub const BACKGROUND_JOBS: i32 = 3;
@@ -100,8 +108,6 @@ pub fn options(removal: Duration) -> (Options, Cache) {
     options.set_compaction_style(DBCompactionStyle::Universal);
     options.set_level_zero_file_num_compaction_trigger(SORTED_RUNS);
 
-    options.set_level_zero_slowdown_writes_trigger(RUNS_THAT_SLOW_WRITES);
-    options.set_level_zero_stop_writes_trigger(RUNS_THAT_STOP_WRITES);
     options.set_max_background_jobs(BACKGROUND_JOBS);
     options.set_max_file_opening_threads(1);
     options.set_max_open_files(open_files());
@@ -118,6 +124,20 @@ pub fn options(removal: Duration) -> (Options, Cache) {
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
+    (options, cache)
+}
+
+/// The same, for writing to the `store` that is there. Until its first upkeep, any of its tables may be a run that has
+/// piled up.
+pub fn options_for(store: &Path, removal: Duration) -> (Options, Cache) {
+    let (mut options, cache) = options(removal);
+    let [table_bytes, _] = space::bytes_in(store);
+    options.set_disable_auto_compactions(!space::may_merge(store, table_bytes));
+    let names = directory::names_in(store).unwrap_or_default();
+    let tables = names.iter().filter(|it| it.ends_with(".sst")).count();
+    let [slowing, stopping] = limits_on_runs(tables as i32);
+    options.set_level_zero_slowdown_writes_trigger(slowing);
+    options.set_level_zero_stop_writes_trigger(stopping);
     (options, cache)
 }
 

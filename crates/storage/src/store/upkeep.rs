@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use rocksdb::{Cache, DB, properties};
 
+use super::options::{SORTED_RUNS, limits_on_runs};
 use super::space::{self, Gauge};
 
 /// The cache of an empty store, and what it gains for each key: a filter takes 10 bits of it.
@@ -51,12 +52,22 @@ pub struct Upkeep {
     pub most_cache_bytes: usize,
     removal: Duration,
     blobs: Option<Blobs>,
+    /// How many sorted runs too many the store has from a time without merges. They do not count against its limits,
+    /// or all writes would stop as soon as merges resume. `None` until they have.
+    piled_up: Option<i32>,
     settings: Vec<(&'static str, String)>,
 }
 
 impl Upkeep {
     pub fn new(cache: Cache, most_cache_bytes: usize, removal: Duration) -> Upkeep {
-        Upkeep { cache, most_cache_bytes, removal, blobs: None, settings: Vec::new() }
+        Upkeep {
+            cache,
+            most_cache_bytes,
+            removal,
+            blobs: None,
+            piled_up: None,
+            settings: Vec::new(),
+        }
     }
 
     pub fn size_cache(&mut self, rocks: &DB) -> Result<(), rocksdb::Error> {
@@ -89,8 +100,15 @@ impl Upkeep {
         let period_s = ((self.removal / 4).as_secs() / merges).max(1);
         let may_merge =
             space::may_merge(rocks.path(), count(properties::LIVE_SST_FILES_SIZE.as_str())?);
+        let runs = rocks.property_value(properties::num_files_at_level(0))?;
+        let surplus =
+            runs.and_then(|it| it.parse().ok()).map_or(0, |it: i32| (it - SORTED_RUNS).max(0));
+        self.piled_up = may_merge.then(|| self.piled_up.map_or(surplus, |it| it.min(surplus)));
+        let [slowing, stopping] = limits_on_runs(self.piled_up.unwrap_or(0));
         let settings = vec![
             ("disable_auto_compactions", (!may_merge).to_string()),
+            ("level0_slowdown_writes_trigger", slowing.to_string()),
+            ("level0_stop_writes_trigger", stopping.to_string()),
             ("blob_garbage_collection_age_cutoff", share.min(1.0).to_string()),
             ("periodic_compaction_seconds", period_s.to_string()),
             ("blob_file_size", file_bytes.to_string()),
@@ -130,5 +148,70 @@ impl Blobs {
             blobs.old += usize::from(is_old);
         }
         blobs
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::sync::{Arc, RwLock};
+
+    use rocksdb::CompactionDecision;
+
+    use super::super::{REMOVAL, options};
+    use super::*;
+
+    /// A store whose merges wait for as long as `gate` is locked.
+    fn open(store: &Path, gate: &Arc<RwLock<()>>, is_short_of_room: bool) -> (DB, Upkeep) {
+        let ((mut options, cache), gate) = (options::options_for(store, REMOVAL), gate.clone());
+        options.set_disable_auto_compactions(is_short_of_room);
+        options.set_compaction_filter("gate", move |_, _: &[u8], _: &[u8]| {
+            drop(gate.read());
+            CompactionDecision::Keep
+        });
+        (DB::open(&options, store).unwrap(), Upkeep::new(cache, DEFAULT_CACHE_BYTES, REMOVAL))
+    }
+
+    fn is_held_back(rocks: &DB) -> bool {
+        [properties::IS_WRITE_STOPPED, properties::ACTUAL_DELAYED_WRITE_RATE]
+            .iter()
+            .any(|name| rocks.property_int_value(*name).unwrap() != Some(0))
+    }
+
+    fn add_run(rocks: &DB) {
+        assert!(!is_held_back(rocks));
+        rocks.put_opt("key", "value", &options::write_options()).unwrap();
+        rocks.flush().unwrap();
+    }
+
+    fn slowing_limit(upkeep: &Upkeep) -> &str {
+        &upkeep.settings.iter().find(|it| it.0 == "level0_slowdown_writes_trigger").unwrap().1
+    }
+
+    #[test]
+    fn writes_go_on_while_merges_catch_up_and_the_limits_then_come_back() {
+        for restarts in [false, true] {
+            let (store, gate) = (tempfile::tempdir().unwrap(), Arc::default());
+            let (mut rocks, mut upkeep) = open(store.path(), &gate, true);
+            let merges_wait = gate.write().unwrap();
+            (0..70).for_each(|_| add_run(&rocks));
+            if restarts {
+                drop(rocks);
+                (rocks, upkeep) = open(store.path(), &gate, false);
+                add_run(&rocks);
+            }
+            let mut tend = || {
+                upkeep.tend(&rocks, &Gauge::default()).unwrap();
+                slowing_limit(&upkeep).to_owned()
+            };
+            let raised = tend();
+            for _ in 0..20 {
+                add_run(&rocks);
+                assert_eq!(tend(), raised, "new runs count against it");
+            }
+            drop(merges_wait);
+            rocks.wait_for_compact(&Default::default()).unwrap();
+            assert_eq!(tend(), "40");
+        }
     }
 }
