@@ -47,6 +47,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [A feed that is cut on demand](change-feed.md)
 - [Reading a whole table](whole-tables.md), and [an independent check of it](whole-tables-checked.md)
 - [Backup, audit and formats](backup-and-audit.md). *Gone:* backups from the middle of an epoch ([bug 15](bugs/15-lost-shard.md)), and the log that a restore wrote ([bug 2](bugs/02-empty-folders.md))
+- [Backups that cost what has changed](backup-costs.md), and the stall after a time without merges
 - [Giving the replica rooms](replica-layout.md)
 - [Quotas that add up](long-ticks.md)
 

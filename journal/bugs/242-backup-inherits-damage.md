@@ -9,6 +9,6 @@ sound store. That one failed `backup check`. It also saw `check` say that a back
 checksums. If it fails, it is copied anew with no links, and if that fails so does the command. One that already has the
 epoch's name is checked likewise. `--against` refuses a backup of the same seat.
 
-**Cost.** Each `take` reads the whole backup twice.
+**Cost.** Each `take` read the whole backup twice. [Shared files are now read in turn](../backup-costs.md).
 
 **Test.** `a_backup_that_is_reported_as_taken_is_sound_whatever_has_rotted`, in `crates/cli/tests/operators/backup.rs`.

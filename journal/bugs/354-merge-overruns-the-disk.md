@@ -11,6 +11,7 @@ begin while 48 MiB were free, however large the tables were.
 **Not chosen.** To stop storing sooner. A merge that is under way takes that same room, so every replica of a nearly full
 shard would stop during each one.
 
-**Cost.** Such a replica gains a sorted run with each flush, and reads more slowly, until it has room.
+**Cost.** Such a replica gains a sorted run with each flush, and reads more slowly, until it has room. That
+once [stopped its writes](../backup-costs.md#the-stall-after-a-time-without-merges) when merges resumed.
 
 **Test.** `no_merge_begins_on_a_disk_that_could_not_hold_all_tables_again`.
