@@ -27,7 +27,7 @@ const DISTANCE_PERIOD: Duration = Duration::from_secs(30);
 pub(super) const HEADROOM: u32 = 32;
 
 /// For how long a request says something about the present.
-const RECENT: Duration = Duration::from_secs(1);
+pub(super) const RECENT: Duration = Duration::from_secs(1);
 
 /// A kind of request. Quick ones of one kind must not hide a queue of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

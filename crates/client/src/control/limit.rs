@@ -12,7 +12,7 @@ use ledgerline_commit::Done;
 use ledgerline_protocol::{Reason, ShardId, Timestamp};
 use smallvec::SmallVec;
 
-use super::gate::{Gate, Trip};
+use super::gate::{Gate, RECENT, Trip};
 
 /// A request weighs 1, and 1 more for every so many bytes.
 const BYTES_PER_WEIGHT: usize = 16 << 10;
@@ -119,6 +119,8 @@ struct Shard {
     /// By [`Stage`].
     lines: [Line; 3],
     is_turn_of_retries: bool,
+    /// When a call last ran out of time in line, other than in a stall.
+    shed_at: Timestamp,
 }
 
 impl Shard {
@@ -131,8 +133,10 @@ impl Shard {
     /// too, so it needs twice the time that its call has kept.
     fn is_too_slow_for(&self, demand: &Demand, now: Timestamp) -> bool {
         let (left, kept) = (demand.decide_by.since(now), demand.decide_by.since(demand.send_by));
+        // A short line is often empty for a moment, in the midst of an overload.
+        let is_overloaded = self.is_overloaded(now) || now.since(self.shed_at) < RECENT;
         self.gate.is_slower_than(left, now)
-            || demand.trip == Trip::Commit && self.is_overloaded(now) && left / 2 < kept
+            || demand.trip == Trip::Commit && is_overloaded && left / 2 < kept
     }
 
     fn next(&mut self) -> Option<Id> {
@@ -258,6 +262,9 @@ impl<T> Limit<T> {
             if until <= now {
                 let Waiter { request, demand, shard, .. } = self.remove(id);
                 self.line(shard, &demand).note_shed();
+                if !self.is_stalled(shard, now) {
+                    self.shard(shard).shed_at = now;
+                }
                 return Some((request, Err(Shed(shard))));
             }
             let mut open = self.shards.iter_mut().filter(|it| it.gate.load(now) < 1.0);

@@ -49,8 +49,9 @@ fn desert(world: &mut World, member: MemberId, keys: [usize; 2]) {
     }
 }
 
-/// Offers 600 calls a second from 1 s to 4 s, and otherwise 150. Returns how many a second were saved in the surge.
-fn surge(hostile: u16, junk: [usize; 2]) -> usize {
+/// Offers 600 calls a second from 1 s to 4 s, and otherwise 150. Returns how many a second were saved in the surge, and
+/// how many failed in the last second.
+fn surge(hostile: u16, junk: [usize; 2]) -> (usize, usize) {
     let mut calls = busy_shards(hostile);
     let began = calls.world.now();
     for time in 0..7_000 {
@@ -77,25 +78,26 @@ fn surge(hostile: u16, junk: [usize; 2]) -> usize {
     println!(
         "{saved_per_s} saved a second, {failed} failed later; {queued} parts queued, {refused} refused"
     );
-    assert_eq!((unknown, failed), (0, 0), "it has not recovered");
+    assert_eq!(unknown, 0);
     assert!(queued + refused > 500, "the quota was not tight");
-    saved_per_s
+    (saved_per_s, failed)
 }
 
 #[test]
 fn a_shard_whose_members_are_over_their_quotas_does_not_collapse() {
-    assert!(surge(0, [0; 2]) >= 270);
+    assert!(matches!(surge(0, [0; 2]), (270.., 0)));
 }
 
 #[test]
 fn nor_does_it_while_hostile_members_keep_their_backlogs_full() {
-    assert!(surge(3, [KEYS; 2]) >= 170);
+    assert!(matches!(surge(3, [KEYS; 2]), (170.., 0)));
 }
 
-/// The other shard admits them all, and its finishers take half of its time.
+/// The other shard admits them all, and its finishers take half of its time. That leaves about as much as is offered
+/// after the surge, so a tenth may be shed.
 #[test]
 fn nor_if_their_parts_are_large_in_one_shard_and_small_in_the_other() {
     for junk in [[KEYS, 1], [1, KEYS]] {
-        assert!(surge(3, junk) >= 170);
+        assert!(matches!(surge(3, junk), (170.., ..=15)));
     }
 }
