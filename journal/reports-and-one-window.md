@@ -32,7 +32,7 @@ Eight constants came: `TARGET`, `LONGEST_TRIP`, `UNREPORTED_SLACK`, `DISTANCE_PE
 | A shift of 25 ms, and not 50 | Beside the uneven flood below, the last three seconds saved 95 to 150 a second, against 96 to 103. In one real surge, 50 saved more: 12,600 a second, against 7,800 to 11,600 |
 | The quickest trip of the last 250 to 500 ms, and not of the last two | The same under real noise. Without reports it left 1 to 4 outcomes unknown in two simulated overloads |
 | Without reports, a fixed 300 ms for a trip | 49 unknown among 340 members, and 988 ms for a call 5 s after an overload. It is now the quickest trip and 90 ms, at the price of [bug 520](bugs/520-no-reports-below-level-3.md) |
-| Deleting the check that a commit has time left | It was among the changes in that run of 49. It stays |
+| Deleting the check that a commit has time left | It was among the changes in that run of 49. It stays, and has two margins more. Each ended one traced unknown outcome: a short line was empty for a moment, and a queue of 1.8 s was still growing |
 | Trusting the reports after an abort for lateness | With a queue that no replica sees, one simulated overload left over 14 unknown. If trips then count for a second, it leaves 9. **So such a queue is still handled worse than it was** |
 | A new reason for a no vote | Needless. `Closed` and `Throttled` are no conflict to any release, so a withdrawn part and a swamped replica use those, at every level |
 
@@ -69,16 +69,19 @@ on 4 cores of a machine with twice the work that it has cores for, where runs di
 
 | | on 16 cores | on 4 busy cores |
 |---|---|---|
-| Three times the rate, 2 shards | 7,800, 9,400 and 11,600 a second. **0, 3 and 1 unknown.** Under 250 ms after over 12 s, 4 s and 5 s | 2,800; 3,900 before this work. Normal after 3 s |
+| Three times the rate, 2 shards | 7,800, 9,400 and 11,600 a second. **0, 3 and 1 unknown.** Under 250 ms after over 12 s, 4 s and 5 s | **2,800 and 4,500, against 3,900 and 5,500 before this work.** Normal after 3 to 4 s |
 | The same, a sixteenth of the quota | above | 3,400 and 3,200. None unknown. Normal after 3 s; as before the surge after 4 s |
 | The same, a 64th | | 2,900, 2,500 and 2,800. None unknown, and normal after 4 to 5 s |
 | 1 shard, whole quota; a sixteenth | 16,800; 12,400 and 15,000. None unknown, and normal after 3 to 4 s | |
 | 16 shards at 3,000, whole quota; a sixteenth | 3,900; 4,500. None unknown, and normal after 4 s, but for later seconds of up to 636 ms | |
-| Harbor at 4,000 with hostile members | 7,700, and none unknown. **Not normal afterwards:** p99 stayed near 800 ms, and later calls failed. Not traced | |
-| `--faults noise` at 40% | All saved in three runs, with a p99 of 665 to 706 ms | All saved at 1,200 a second, with 1,051 ms |
+| Harbor at 4,000 with hostile members | 7,700, and none unknown. **Not normal afterwards:** p99 stayed near 800 ms, and later calls failed. Not traced | At 1,100: 2,800 and 1,900, against 2,900 and 2,700 before. Its later failures were of claims whose earlier step had been shed |
+| `--faults noise` at 40% | All saved in three runs, with a p99 of 665 to 706 ms | All saved at 1,200 and at 1,000 a second, with 1,051 and 632 ms |
 | A burst from 2,600 to 7,800, of 340 members | All saved, with a p99 of 177 ms | |
-| `--faults lose-each` at 75% | All saved in two runs. The worst second after the return had a p99 of 95 and 113 ms, against 57 to 71 before the loss | |
+| `--faults lose-each` at 75% | All saved in two runs. The worst second after the return had a p99 of 95 and 113 ms, against 57 to 71 before the loss | All saved at 1,800, and 105 ms |
 | `--liars endless-queue`; `no-queue`, in the surge | 11,800 and 11,800; 12,000 and 11,200. None unknown | 3,200; 4,600 |
+
+**At the whole quota an overload may save less than it did,** since a shorter queue makes smaller batches. Four of four pairs above say so, by 3 to 28%. Two
+more pairs, of Harbor at 4,000 for 8 s, do not: 62 and 70% saved, against 46 and 68%. A target of 120 ms made no clear difference there.
 
 The surges lasted 6 s and not 60. The members of the burst were light, and not idle: only the simulator has that. The returning replica had
 a small store, and we did not measure what it costs its peers.

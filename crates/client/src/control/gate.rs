@@ -83,6 +83,12 @@ impl Times {
         if now.since(self.at) < RECENT { self.last_two } else { Default::default() }
     }
 
+    /// A queue that is growing will go on doing so. But one slow trip may have been a stall.
+    fn expected(&self, now: Timestamp) -> Duration {
+        let [before, last] = self.recent(now);
+        last + last.saturating_sub(before).min(last / 4)
+    }
+
     /// The queue that they show beyond any that `is_reported`. One that is slow by itself waited for a silent replica.
     fn queue(&self, is_reported: bool, now: Timestamp) -> Duration {
         let unreported = LONGEST_TRIP.min(self.distance.least() + UNREPORTED_SLACK);
@@ -147,9 +153,9 @@ impl Gate {
         self.times[trip as usize].note(took, now);
     }
 
-    /// Whether the last round trip of some kind took longer than this.
+    /// Whether the next round trip of some kind is likely to take longer than this.
     pub fn is_slower_than(&self, time: Duration, now: Timestamp) -> bool {
-        self.times.iter().any(|it| it.recent(now)[1] > time)
+        self.times.iter().any(|it| it.expected(now) > time)
     }
 
     /// By what share of itself the window would change, if the queue stayed as it is for a round trip.
