@@ -8,8 +8,17 @@ use crate::common::schemas::schemathesis;
 
 #[test]
 fn it_passes_every_check_of_schemathesis() {
-    let report = schemathesis(&cluster_with_liars(), "/openapi.json", "", &[]);
-    assert!(report.contains("Tested: 17"), "{report}");
+    let flags = ["--exclude-path", "/v1/feed"];
+    let report = schemathesis(&cluster_with_liars(), "/openapi.json", "", &flags);
+    assert!(report.contains("Tested: 16"), "{report}");
+}
+
+/// Each feed waits 3 s for a seal, so it is checked beside the other routes, and not after them.
+#[test]
+fn so_does_its_feed() {
+    let flags = ["--include-path", "/v1/feed"];
+    let report = schemathesis(&cluster_with_liars(), "/openapi.json", "", &flags);
+    assert!(report.contains("Tested: 1\n"), "{report}");
 }
 
 #[test]
