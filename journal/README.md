@@ -21,7 +21,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Shard verdicts: one commit path of three hops](verdicts.md). It ended the log shard, appeals, late votes, views and witnesses, wherever an entry below speaks of them
 - [Voting and resolving under shard verdicts](verdicts-voting.md), and [their tests](verdicts-tests-voting.md)
 - [Starting, and replacing a key](verdicts-starting.md), and [their tests](verdicts-tests-starting.md)
-- [Reviving a shard from three disks](revival.md)
+- [Reviving a shard from three disks](revival.md), and [an independent check of it](revival-check.md)
 - [The upgrade to shard verdicts](verdicts-upgrade.md)
 - [The simulator under shard verdicts](verdicts-simulator.md), and [its own tests](verdicts-tests-simulator.md)
 - [A check of the restaged tests](verdicts-tests-check.md)

@@ -48,7 +48,8 @@ peer's signed position, shows a later finished start. Removal only tidies up.
 The design refused a mark during a replacement, and while a witness has a lease. The first would have made three lost disks
 final for as long as a change is pending, and the invariant does not need it: a successor's `Hello` already puts the old key
 out of step. A successor that has never started is no witness. The second cannot work, since replicas that wait on empty disks
-give the witnesses a lease. A marked start instead waits a second for a fourth hand-over, and prefers it.
+give the witnesses a lease. A marked start instead waits a second for a fourth hand-over, and prefers it. That was
+[too little](bugs/527-mark-beside-sound-replicas.md).
 
 ## What the tests found
 
@@ -72,5 +73,6 @@ rounds it revives only one seat. With two, a first version ran out of its 8 GB.
   commit whose outcome its author has shown to no other shard. The model has that run.
 - The checks bind honest operators only. One that forces, or a lost seat that lies, starts, and is then a fourth hand-over.
 - A forced revival that tears a transaction mends nothing, and the other shard keeps its half.
-- Not measured: the other shards' lists after hours of outage. Each of their replicas reads its history, or its spill, since
-  the lost shard's last seal, within the asker's quota for reading.
+- Not measured: [the other shards' lists](bugs/531-check-reads-the-spill.md) after hours of outage.
+
+[An independent check](revival-check.md) found five more mistakes.

@@ -477,3 +477,8 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [535. One member's held seals could keep a disk full](535-held-until-spent.md)
 - [536. `export` denied a group in which the member could read some records](536-export-of-a-shared-group.md)
 - [550. Late messages caused more messages, until nothing was saved](550-lateness-feeds-itself.md)
+- [527. A mark for a revival let one liar undo a saved transaction in a shard that had lost one disk](527-mark-beside-sound-replicas.md)
+- [528. Two restored backups covered for a witness that had been rolled back](528-backups-cover-for-a-witness.md)
+- [529. A revival's check passed on three lists, while better ones were 2 s away](529-slow-lists-left-out.md)
+- [530. A liar in another shard could hold up even a forced revival for ever](530-endless-list.md)
+- [531. A revival's check read all that every other shard had spilled during the outage](531-check-reads-the-spill.md)

@@ -199,6 +199,11 @@ impl Reviving {
                  replicas there whose build speaks level 3. --force goes on without them",
                 shard.0
             ),
+            Awaited::Bystander(seat) => format!(
+                "the hand-over of {}, which is no witness but has said that its log is sound. The checks have \
+                 found nothing missing, so if that replica is lost after all, --force goes on without it",
+                witness(seat)
+            ),
             Awaited::Clocks => "five replicas whose clocks agree".into(),
         }
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{FAULTS, REPLICAS, VOUCH, VOUCH_SEALED};
+use ledgerline_protocol::quorum::{FAULTS, VOUCH, VOUCH_SEALED};
 use ledgerline_protocol::{
     CommitsPage, CommitsQuery, Epoch, Level, ReplicaId, Reply, Request, Seat, ShardId,
     SharedCommit, Stamp, Subject, Tag, Tally, Timestamp,
@@ -20,10 +20,10 @@ use crate::table::Table;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
-/// Three lists include two honest ones, and a shard that is being revived itself has no more. The rest get this long.
+/// How long the last list is waited for, which may be a liar's and have no end.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// A replica counts as silent once it has given no page for this long.
+/// A replica counts as silent once it has given no page for this long, or if its build cannot give one.
 const SILENT_AFTER: Duration = Duration::from_secs(10);
 
 /// The most that are kept of what one replica lists and we lack.
@@ -41,8 +41,8 @@ struct Canvass {
     lists: BySeat<List>,
     /// What we lacked when it was listed, and by whom.
     lacking: BTreeMap<SharedCommit, Tally<()>>,
-    /// When the last list that is whole ended, if those are enough.
-    enough_since: Option<Timestamp>,
+    /// When the last list that is whole ended.
+    ended_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -74,19 +74,16 @@ impl Canvass {
         Seat::all().filter(|seat| counts(&self.lists[*seat])).count()
     }
 
-    fn whole(&self) -> usize {
-        self.count(|list| list.sealed().is_some())
+    /// Whether each replica has ended its list or is silent, but for one that may be lying. The lists that lack the
+    /// most end first, so no number of them will do.
+    fn is_over(&self, now: Timestamp) -> bool {
+        let awaited = self.count(|list| list.sealed().is_none() && now < list.silent_at);
+        awaited == 0 || awaited <= FAULTS && now >= self.ended_at + PATIENCE
     }
 
+    /// Three lists include two honest ones, and a shard that is being revived itself has no more.
     fn has_answered(&self, now: Timestamp) -> bool {
-        // The lists that lack the most end first, and only a liar's goes on for ever.
-        let is_listing = |it: &List| matches!(it.stage, Stage::From(_)) && now < it.silent_at;
-        let has_waited = self.enough_since.is_some_and(|since| now >= since + PATIENCE);
-        self.whole() == REPLICAS || has_waited && self.count(is_listing) <= FAULTS
-    }
-
-    fn is_silent(&self, now: Timestamp) -> bool {
-        self.count(|list| list.sealed().is_some() || now < list.silent_at) < VOUCH_SEALED
+        self.is_over(now) && self.count(|list| list.sealed().is_some()) >= VOUCH_SEALED
     }
 
     fn take_page(&mut self, cx: &Context, table: &Table, seat: Seat, page: CommitsPage) {
@@ -104,8 +101,8 @@ impl Canvass {
         }
         list.stage = page.next.map_or(Stage::Whole(page.sealed), Stage::From);
         (list.ask_at, list.silent_at) = (cx.now, cx.now + SILENT_AFTER);
-        if page.next.is_none() && self.whole() >= VOUCH_SEALED {
-            self.enough_since = Some(cx.now);
+        if page.next.is_none() {
+            self.ended_at = cx.now;
         }
     }
 
@@ -165,7 +162,7 @@ impl CrossCheck {
                 }
             }
         }
-        let is_over = |it: &Canvass| it.has_answered(now) || spares_the_silent && it.is_silent(now);
+        let is_over = |it: &Canvass| it.has_answered(now) || spares_the_silent && it.is_over(now);
         self.shards.iter().find(|(_, canvass)| !is_over(canvass)).map(|(shard, _)| *shard)
     }
 
@@ -181,11 +178,12 @@ impl CrossCheck {
         let Some(canvass) = self.shards.get_mut(&from.shard) else { return };
         let list = &mut canvass.lists[from.seat];
         match reply {
-            Reply::Health { health, .. }
-                if list.stage == Stage::AskingLevels && health.levels.newest >= Level::THIRD =>
-            {
-                (list.stage, list.ask_at) = (Stage::From(self.query.from), cx.now);
-                list.silent_at = cx.now + SILENT_AFTER;
+            Reply::Health { health, .. } if list.stage == Stage::AskingLevels => {
+                list.silent_at = cx.now;
+                if health.levels.newest >= Level::THIRD {
+                    (list.stage, list.ask_at) = (Stage::From(self.query.from), cx.now);
+                    list.silent_at = cx.now + SILENT_AFTER;
+                }
             }
             Reply::Commits { page, .. } => canvass.take_page(cx, table, from.seat, *page),
             _ => {}

@@ -54,6 +54,8 @@ pub enum Awaited {
     Copy(Epoch),
     /// Another shard's list of commits.
     Shard(ShardId),
+    /// The hand-over of a replica that is no witness, but says that its log is sound. The checks have found nothing.
+    Bystander(Seat),
     /// Five clocks that agree.
     Clocks,
 }
@@ -160,10 +162,15 @@ impl Reviver {
         }
         let concerns = laggards(cx, gathering, mark).into_iter();
         let concerns = Arc::from_iter(concerns.chain(cross_check.concerns(cx, table)));
-        let may_start = concerns.is_empty() || mark.is_forced;
-        self.retry_at = (!may_start).then_some(cx.now + TRY_AGAIN_AFTER);
+        let has_passed = concerns.is_empty() || mark.is_forced;
+        self.retry_at = (!has_passed).then_some(cx.now + TRY_AGAIN_AFTER);
         self.concerns = Some(concerns);
-        may_start
+        has_passed && self.bystander(mark, gathering).is_none()
+    }
+
+    fn bystander(&self, mark: RevivalMark, gathering: &Gathering) -> Option<Seat> {
+        let awaited = self.footings.iter().filter(|(seat, it)| mark.awaits(*seat, **it));
+        awaited.map(|(seat, _)| seat).find(|seat| gathering.whole().get(*seat).is_none())
     }
 
     /// Four hand-overs have come after all, or our own log has turned out to be stale.
@@ -202,6 +209,9 @@ impl Reviver {
         }
         if let Some(concerns) = self.concerns.clone().filter(|it| !it.is_empty()) {
             return Revival::Refused(concerns);
+        }
+        if let Some(seat) = self.bystander(mark, gathering).filter(|_| self.concerns.is_some()) {
+            return Revival::Waiting(Awaited::Bystander(seat));
         }
         let whole = gathering.whole();
         let mut peers = mark.witnesses.seats().filter(|seat| *seat != cx.me.seat);

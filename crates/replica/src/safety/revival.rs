@@ -107,6 +107,14 @@ impl RevivalMark {
         witness == Footing::Started || witness == Footing::Starting && self.witnesses.contains(me)
     }
 
+    /// Whether a start must still wait for the hand-over of a peer with this `footing`. One with a sound log may have
+    /// what a lying witness hides. Of any four peers one is no witness, so a mark changes nothing in a shard that has
+    /// only one bad disk.
+    pub(crate) fn awaits(self, seat: Seat, footing: Footing) -> bool {
+        let is_sound = matches!(footing, Footing::Starting | Footing::Started);
+        is_sound && !self.is_forced && !self.witnesses.contains(seat)
+    }
+
     /// Whether a page that `seat` gives needs one source fewer. It may be that only one witness has the last epochs.
     pub(crate) fn trusts(self, seat: Seat) -> bool {
         self.is_forced || self.witnesses.contains(seat)

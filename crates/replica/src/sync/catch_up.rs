@@ -290,8 +290,17 @@ fn choose_snapshot(cx: &Context, epochs: &Epochs, least: Epoch, failures: u32) -
     let reached = (sources..REPLICAS).filter_map(|count| cx.peers.applied_by(count));
     let by_witnesses = cx.me.peers().filter(|it| cx.gate.trusts(it.seat));
     let reached = reached.chain(by_witnesses.filter_map(|it| cx.peers.applied(it.seat)));
-    let usable: Vec<Epoch> = reached.filter(|epoch| *epoch >= least).collect();
+    let is_usable = |epoch: &Epoch| *epoch >= least && is_not_only_in_backups(cx, *epoch);
+    let usable: Vec<Epoch> = reached.filter(is_usable).collect();
     usable.get((1 + failures as usize) % usable.len().max(1)).copied()
+}
+
+/// An epoch that only restored backups have shows that some log which passes for sound is old. If we copied it, a
+/// revival could no longer tell. So only a stale replica takes one that no peer has which has started, or is trusted.
+fn is_not_only_in_backups(cx: &Context, epoch: Epoch) -> bool {
+    let counts = |it: &ReplicaId| cx.peers.has_started(it.seat) || cx.gate.trusts(it.seat);
+    cx.gate.hard_state().stale
+        || cx.me.peers().filter(counts).any(|it| cx.peers.applied(it.seat) >= Some(epoch))
 }
 
 fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Selection> {

@@ -112,7 +112,9 @@ fn in_table(
     stamps: Range<Stamp>,
 ) -> (Vec<SharedCommit>, Option<Stamp>) {
     let (mut commits, mut passed) = (Vec::new(), 0);
-    let next = table.visit(cx, stamps, |entry| {
+    // The asker's shard commits nothing while it is down, and we may have spilled gigabytes meanwhile.
+    let end = table.newest_commit_with(asker.shard).next().clamp(stamps.start, stamps.end);
+    let next = table.visit(cx, stamps.start..end, |entry| {
         if entry.is_committed() && entry.header().touches(asker.shard) {
             commits.push(entry.header().into());
         }

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
-use ledgerline_protocol::{Epoch, Header, Part, Stamp};
+use ledgerline_protocol::{Epoch, Header, Part, ShardId, Stamp};
 
 use super::warming::{WARMED_AT_ONCE, warm_headers};
 use super::{Entry, Table};
@@ -37,7 +37,25 @@ impl Listed {
     }
 }
 
+/// For each shard, the newest commit that touches it of all that this process has had in its table.
+#[derive(Default)]
+pub(super) struct Newest(Vec<Stamp>);
+
+impl Newest {
+    pub fn note_commit(&mut self, header: &Header) {
+        for shard in header.shards().map(|it| usize::from(it.0)) {
+            self.0.resize(self.0.len().max(shard + 1), Stamp::default());
+            self.0[shard] = self.0[shard].max(header.stamp());
+        }
+    }
+}
+
 impl Table {
+    /// No commit in the table that touches `shard` is later, spilled or not.
+    pub fn newest_commit_with(&self, shard: ShardId) -> Stamp {
+        self.newest.0.get(usize::from(shard.0)).copied().unwrap_or_default()
+    }
+
     /// It is the same list as last time only if nothing has committed in the `epoch` since.
     pub fn commits(&mut self, cx: &mut Context, epoch: Epoch) -> Arc<Commits> {
         let listed = self.listed.0.as_ref().filter(|(listed, _)| *listed == epoch);

@@ -116,6 +116,7 @@ impl Table {
         }
         if fact.is_commit() {
             self.listed.note_commit(cx.epoch_of(stamp));
+            self.newest.note_commit(&self[handle].header().clone());
         }
         if was_waiting && self[handle].talk.said.is_none() {
             self.to_vote.insert(stamp);

@@ -77,6 +77,7 @@ pub(crate) struct Table {
     /// The parts whose locks have changed, until the reads that wait for their keys have been told.
     pub relocked: Vec<Arc<Part>>,
     listed: commits::Listed,
+    newest: commits::Newest,
     /// The starts that this process has finished.
     starts: u32,
     /// In replay, the last epoch with a record that rests on one which the log no longer has.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{Phase, ReplicaId, ShardId};
-use ledgerline_replica::{Concern, Revival, Witnesses};
+use ledgerline_replica::{Awaited, Concern, Revival, Witnesses};
 
 use super::growth::MOST_SHARDS;
 use super::paths::Path;
@@ -108,7 +108,7 @@ impl Run {
     }
 
     /// Operators start their replicas in any order, and mark again whichever has lost its mark before all have started.
-    /// They force a revival only past witnesses that lag.
+    /// They force a revival only past witnesses that lag, or a traitor that claims a sound log.
     fn revive(&mut self, shard: ShardId, witnesses: Witnesses) {
         let deadline = self.world.now() + REVIVED_WITHIN;
         let is_waiting = |world: &World, it: ReplicaId| {
@@ -136,6 +136,11 @@ impl Run {
 
     fn attend_revival(&mut self, replica: ReplicaId, witnesses: Witnesses) {
         let is_forced = match self.world.instance(replica).revival() {
+            Some(Revival::Waiting(Awaited::Bystander(seat)))
+                if self.world.is_faulty(replica.shard.replica(*seat)) =>
+            {
+                true
+            }
             Some(Revival::Waiting(_)) => return,
             Some(Revival::Refused(concerns)) => {
                 let is_fair = matches!(concerns[..], [Concern::Laggards(_)]);

@@ -1,11 +1,14 @@
 //! The revival of a shard that has lost three disks. A, B and C are its witnesses, and X, Y and Z are lost.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use ledgerline_commit::Done;
 use ledgerline_protocol::lists::LISTED_HEADERS;
 use ledgerline_protocol::{
-    CommitsQuery, Decision, Draft, HandOver, Header, Level, Levels, Message, Peer, Phase, Refusal,
-    ReplicaId, Reply, Request, Rest, ShardId, SharedCommit, Stamp, Statement, Submission, Terms,
-    Timestamp, Timing, Write,
+    CommitsQuery, Decision, Draft, Footing, HandOver, Header, Level, Levels, Message, Peer, Phase,
+    Refusal, ReplicaId, Reply, Request, Rest, ShardId, SharedCommit, Stamp, Statement, Submission,
+    Terms, Timestamp, Timing, Write,
 };
 use ledgerline_replica::{Awaited, Concern, Event, Revival, RevivalMark, Witnesses};
 use ledgerline_sim::{Fate, Hardware, Rule, Setup, World, ms, raw, replica};
@@ -482,7 +485,8 @@ fn lost_replicas_that_still_run_make_no_quorum_with_a_witness() {
         let is_lost = cast()[3..].iter().any(|it| packet.is_from(*it));
         is_lost && matches!(packet.peer(), Some(Peer::HandOver(_)))
     });
-    mark_and_start(&mut world, lost, abc(), false);
+    // Or each would wait for the hand-over of whichever had started.
+    mark_and_start(&mut world, lost, abc(), true);
     for number in 0..20 {
         let rivals = [AUTHOR, OTHER].map(|it| world.put(it, KEY, &number.to_string()));
         rivals.iter().for_each(|it| _ = world.start_commit(it));
@@ -587,13 +591,13 @@ fn a_seat_that_has_been_revived_is_as_good_a_witness_as_any() {
     let [_, _, c, x, y, z] = cast();
     save_in_both(&mut world, "saved");
     lose_three(&mut world);
-    // Y cannot start on four hand-overs.
+    // Y cannot start on four hand-overs, and must be forced past C's.
     world.drop_if(move |packet| {
         packet.is_to(y)
             && [c, z].iter().any(|it| packet.is_from(*it))
             && matches!(packet.peer(), Some(Peer::HandOver(_)))
     });
-    mark_and_start(&mut world, &[y], "0,1,3".parse().unwrap(), false);
+    mark_and_start(&mut world, &[y], "0,1,3".parse().unwrap(), true);
     mark_and_start(&mut world, &[x, z], abc(), false);
     assert_revived(&mut world);
     assert_eq!(state(&world, y), done(&[]));
@@ -675,4 +679,196 @@ fn either_half_of_a_split_is_revived_at_any_stage() {
             assert_revived(&mut world);
         }
     }
+}
+
+/// The runbook has every lost replica restore a backup, and two or three are sources enough for a copy.
+#[test]
+fn witnesses_do_not_make_up_from_restored_backups_for_what_they_have_lost() {
+    for (backups, unmarked_ms, do_laggards_stay_up) in
+        [(2, 0, false), (3, 0, false), (3, 20_000, false), (3, 20_000, true)]
+    {
+        let mut world = World::new(Setup::default());
+        let [a, b, c, ..] = cast();
+        let rules = [a, b].map(|it| world.isolate(it));
+        let image = world.disk_image(c);
+        save(&mut world, KEY, "in the backups");
+        world.run_for(ms(15_000));
+        let images = Vec::from_iter(cast()[3..][..backups].iter().map(|it| world.disk_image(*it)));
+        save(&mut world, KEY, "on no disk");
+        lose_three(&mut world);
+        cast()[3..].iter().zip(&images).for_each(|(it, image)| world.restore(*it, image));
+        world.roll_back(c, &image);
+        let restarted = &cast()[if do_laggards_stay_up { 2 } else { 0 }..];
+        restarted.iter().for_each(|it| world.restart(*it));
+        rules.into_iter().for_each(|rule| world.lift(rule));
+        world.run_for(ms(unmarked_ms));
+
+        mark_and_start(&mut world, restarted, abc(), false);
+        assert_none_starts(&mut world, &cast()[2..]);
+        assert!(matches!(state(&world, c), Revival::Waiting(Awaited::SealedData(_))));
+    }
+}
+
+/// Three of its peers are down, so the liar's list would be the third.
+#[test]
+fn a_list_that_never_ends_does_not_hold_up_a_forced_revival() {
+    let (mut world, liar) = (two_shards(), replica(1, 0));
+    world.corrupt(liar);
+    ELSEWHERE.replicas().skip(3).for_each(|it| world.crash(it));
+    world.rule(move |packet| {
+        let is_liars = packet.is_from(liar);
+        let (true, Message::Reply(Reply::Commits { page, .. })) = (is_liars, &mut packet.message)
+        else {
+            return Fate::Pass;
+        };
+        page.next = Some(page.from.next());
+        Fate::Delay(ms(100))
+    });
+    lose_three(&mut world);
+    mark_and_start(&mut world, &cast(), abc(), true);
+    assert_all_serve_within_a_minute(&mut world, &cast());
+    assert_eq!(state(&world, cast()[0]), done(&[Concern::Unchecked { shard: ELSEWHERE }]));
+}
+
+/// Of the three that answer at once, one lies and one has missed the commit.
+#[test]
+fn replicas_that_are_slow_to_answer_at_all_are_waited_for() {
+    let (mut world, liar, laggard) = (two_shards(), replica(1, 0), replica(1, 1));
+    let [a, b, c, ..] = cast();
+    world.corrupt(liar);
+    world.drop_if(move |packet| {
+        packet.is_to(laggard)
+            && !matches!(packet.request(), Some(Request::Health { .. } | Request::Commits { .. }))
+    });
+    [a, b].into_iter().for_each(|it| world.crash(it));
+    let image = world.disk_image(c);
+    let hidden = save_in_both(&mut world, "hidden");
+    lose_three(&mut world);
+    world.roll_back(c, &image);
+    world.rule(move |packet| {
+        let from = ELSEWHERE.replicas().position(|it| packet.is_from(it));
+        match (from, &mut packet.message) {
+            (Some(0), Message::Reply(Reply::Commits { page, .. })) => page.commits.clear(),
+            (Some(3..), Message::Reply(Reply::Health { .. })) => return Fate::Delay(ms(4_000)),
+            _ => {}
+        }
+        Fate::Pass
+    });
+    mark_and_start(&mut world, &cast(), abc(), false);
+    assert_eq!(refusal(&mut world, a), [missing(&hidden)]);
+}
+
+#[test]
+fn a_liar_learns_only_what_touches_its_own_shard_whatever_range_it_asks_for() {
+    let (mut world, liar) = (two_shards(), replica(1, 0));
+    world.corrupt(liar);
+    let mut shared = Vec::new();
+    for (name, wait) in [("sealed", 10_000), ("unsealed", 0)] {
+        save(&mut world, KEY, name);
+        shared.push(SharedCommit::from(&save_in_both(&mut world, name)));
+        world.run_for(ms(wait));
+    }
+    let times =
+        [Timestamp(0), Timestamp(1), world.now(), Timestamp(u64::MAX - 1), Timestamp::NEVER];
+    for (ts, until) in times.into_iter().flat_map(|ts| times.map(|until| (ts, until))) {
+        let (mut next, mut listed) = (Some(Stamp { ts, ..Stamp::default() }), Vec::new());
+        while let Some(from) = next {
+            let request = Request::Commits { tag: 1, query: CommitsQuery { from, until } };
+            for reply in world.ask(liar, cast()[0], request) {
+                if let Reply::Commits { page, .. } = reply {
+                    next = page.next;
+                    listed.extend(page.commits);
+                }
+            }
+        }
+        assert!(listed.iter().eq(shared.iter().filter(|it| (ts..until).contains(&it.stamp.ts))));
+    }
+}
+
+/// The shard is within its promises: X has lost its disk, and C lies. Y and Z have the commit that C hides.
+#[test]
+fn a_mark_changes_nothing_in_a_shard_that_has_lost_only_one_disk() {
+    let [a, b, c, x, y, z] = cast();
+    for silent in [None, Some(y), Some(z)] {
+        let mut world = World::new(Setup::default());
+        world.corrupt(c);
+        let rules = [world.isolate(a), world.isolate(b)];
+        let header = save(&mut world, KEY, "saved");
+        world.wipe(x);
+        rewrite_peer_from(&mut world, c, |peer| {
+            if let Peer::HandOver(HandOver { listed, .. }) = peer {
+                listed.clear();
+            }
+        });
+        silent.into_iter().for_each(|it| world.crash(it));
+        let slow = world.drop_if(move |packet| {
+            let is_sound = packet.is_from(y) || packet.is_from(z);
+            is_sound && matches!(packet.peer(), Some(Peer::HandOver(_)))
+        });
+        rules.into_iter().for_each(|rule| world.lift(rule));
+        mark_and_start(&mut world, &[x], abc(), false);
+        assert_none_starts(&mut world, &[x]);
+        assert!(matches!(state(&world, x), Revival::Waiting(Awaited::Bystander(_))));
+        world.lift(slow);
+        world.heal();
+        assert_revived(&mut world);
+        assert_eq!(state(&world, x), Revival::Needless);
+        assert_eq!(world.outcome(&header), Some(Decision::Commit));
+    }
+}
+
+#[test]
+fn a_lost_seat_that_claims_a_sound_log_holds_up_a_revival_only_until_it_is_forced() {
+    let mut world = World::new(Setup::default());
+    let [a, .., z] = cast();
+    world.corrupt(z);
+    lose_three(&mut world);
+    rewrite_peer_from(&mut world, z, |peer| {
+        if let Peer::Welcome(welcome) = peer {
+            welcome.footing = Footing::Started;
+        }
+    });
+    world.drop_if(move |it| it.is_from(z) && matches!(it.peer(), Some(Peer::HandOver(_))));
+    world.start(z);
+    let honest = &cast()[..5];
+    mark_and_start(&mut world, honest, abc(), false);
+    assert_none_starts(&mut world, &honest[3..]);
+    assert!(
+        honest.iter().any(|it| state(&world, *it) == Revival::Waiting(Awaited::Bystander(z.seat)))
+    );
+    mark_and_start(&mut world, honest, abc(), true);
+    assert_revived(&mut world);
+    assert_eq!(state(&world, a), done(&[]));
+}
+
+#[test]
+fn the_check_does_not_go_through_what_another_shard_has_spilled_during_the_outage() {
+    let hardware = Hardware { segment_records: 1_024, ..Hardware::default() };
+    let mut world = World::new(Setup { shards: 2, hardware, ..Setup::default() });
+    let (a, other) = (cast()[0], replica(1, 0));
+    save_in_both(&mut world, "shared");
+    lose_three(&mut world);
+    let stranded = in_both(&mut world, "stranded");
+    world.prepare(&stranded, ELSEWHERE.replicas());
+    for round in 0..160 {
+        let sent = [(); 16].map(|()| {
+            let key = format!("rec/r1/g/{round}-{}", world.now().0);
+            world.run_for(ms(1));
+            let submission = world.put(AUTHOR, &key, "meanwhile");
+            world.start_commit(&submission)
+        });
+        sent.into_iter().for_each(|ticket| assert_saved(&world.wait(ticket)));
+    }
+    world.run_for(ms(20_000));
+    assert!(world.count(other, Event::Spilled) > 0);
+    let pages = Rc::new(Cell::new(0));
+    let counted = pages.clone();
+    world.drop_if(move |packet| {
+        let is_page = matches!(packet.reply(), Some(Reply::Commits { .. }));
+        counted.update(|it| it + usize::from(is_page && packet.is_from(other) && packet.is_to(a)));
+        false
+    });
+    mark_and_start(&mut world, &cast(), abc(), false);
+    assert_revived(&mut world);
+    assert!((1..=2).contains(&pages.get()), "{pages:?}");
 }
