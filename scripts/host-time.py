@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows where the hosts' time goes during a benchmark. docs/reference/fleet.md says how to use it."""
+"""Shows where the hosts' time goes during a benchmark. See docs/reference/fleet.md."""
 
 import argparse
 import json
@@ -23,12 +23,22 @@ Figures = dict[str, float]
 def machine() -> Figures:
     """Seconds of each kind of processor time, megabytes and packets, since the machine started."""
     ticks = Path("/proc/stat").read_text().split()[1:]
-    totals = {f"cores {name}": int(n) / TICKS_PER_S for name, n in zip(CPU_FIELDS, ticks, strict=False)}
-    disks = [(it / "stat").read_text().split() for it in Path("/sys/block").iterdir() if (it / "device").exists()]
+    totals = {
+        f"cores {name}": int(n) / TICKS_PER_S for name, n in zip(CPU_FIELDS, ticks, strict=False)
+    }
+    disks = [
+        (it / "stat").read_text().split()
+        for it in Path("/sys/block").iterdir()
+        if (it / "device").exists()
+    ]
     totals["disk MB read"] = sum(int(it[2]) for it in disks) * 512 / 1e6
     totals["disk MB written"] = sum(int(it[6]) for it in disks) * 512 / 1e6
     totals["disk busy"] = sum(int(it[9]) for it in disks) / 1e3
-    names, values = (it.split() for it in Path("/proc/net/snmp").read_text().splitlines() if it.startswith("Tcp:"))
+    names, values = (
+        it.split()
+        for it in Path("/proc/net/snmp").read_text().splitlines()
+        if it.startswith("Tcp:")
+    )
     totals["TCP segments sent"] = int(values[names.index("OutSegs")])
     totals["TCP segments resent"] = int(values[names.index("RetransSegs")])
     for link in Path("/sys/class/net").glob("*/statistics"):
@@ -39,7 +49,7 @@ def machine() -> Figures:
 
 def threads() -> list[Path]:
     """Those of every Ledgerline program on this host."""
-    found = []
+    found: list[Path] = []
     for process in Path("/proc").glob("[0-9]*"):
         try:
             if (process / "exe").readlink().name.startswith("ledgerline"):
@@ -50,7 +60,7 @@ def threads() -> list[Path]:
 
 
 def watch_threads(until: float) -> dict[str, Figures]:
-    """For each name of a thread, the seconds that such threads computed, and waited for a core or the disk."""
+    """The seconds that the threads of each name computed, and waited for a core or the disk."""
     spent: dict[str, Figures] = defaultdict(lambda: defaultdict(float))
     last: dict[Path, Figures] = {}
     tasks: list[Path] = []
@@ -86,7 +96,9 @@ def ping(hosts: list[str], until: float, trips_ms: list[float]) -> None:
         while time.time() < until:
             number = len(trips_ms) & 0x7FFF
             address = socket.gethostbyname(hosts[len(trips_ms) % len(hosts)])
-            echo = struct.pack("!BBHHH", ICMP_ECHO, 0, 0xFFFF - (ICMP_ECHO << 8) - number, 0, number)
+            echo = struct.pack(
+                "!BBHHH", ICMP_ECHO, 0, 0xFFFF - (ICMP_ECHO << 8) - number, 0, number
+            )
             began = time.monotonic()
             raw.sendto(echo, (address, 0))
             try:
@@ -126,17 +138,22 @@ def table(files: list[Path]) -> None:
         values = {host: figures.get(name, 0) for host, figures in hosts.items()}
         half, most, last = (quantile(list(values.values()), share) for share in (0.5, 0.9, 1))
         if last >= 0.01:
-            print(f"| {name} | {half:.2f} | {most:.2f} | {last:.2f} | {max(values, key=values.__getitem__)} |")
+            worst = max(values, key=values.__getitem__)
+            print(f"| {name} | {half:.2f} | {most:.2f} | {last:.2f} | {worst} |")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     actions = parser.add_subparsers(dest="action", required=True)
     recording = actions.add_parser("record", help="measure this host, and print JSON")
-    recording.add_argument("--start-at", type=float, default=time.time(), help="in seconds since 1970")
+    recording.add_argument(
+        "--start-at", type=float, default=time.time(), help="in seconds since 1970"
+    )
     recording.add_argument("--seconds", type=float, required=True)
     recording.add_argument("--ping", nargs="*", default=[], metavar="HOST", help="needs root")
-    actions.add_parser("table", help="compare the hosts' records").add_argument("files", nargs="+", type=Path)
+    actions.add_parser("table", help="compare the hosts' records").add_argument(
+        "files", nargs="+", type=Path
+    )
     given = parser.parse_args()
     if given.action == "record":
         json.dump(record(given.start_at, given.seconds, given.ping), sys.stdout)
