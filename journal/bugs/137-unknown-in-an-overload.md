@@ -64,3 +64,12 @@ No test shows the collapse that is left.
 
 **With [reports and one window](../reports-and-one-window.md)** the collapse at a sixteenth of the quota is gone: the worst second of a surge saves 5,200 or more, where it saved 1,300.
 **Unknown outcomes are not.** Three of nine surges of two shards at the whole quota left 1, 3 and 9 unknown, each of about 290,000 calls. We did not trace them.
+
+**The simulator's unknowns, traced.** Of seeds 0 to 31 of the uneven overload, three leave one outcome unknown each. In all three, only four replicas work, the part is lost on its way to one of them,
+and the other three vote at once. No one tells the fourth for 0.8 to 1 s, because the waits have stretched with the queues. It then fetches the part, but about as the others' patience ends.
+The replicas go on to a later round only after another such wait, and the outcome comes 0.3 s after the call has ended. The call had been sent with 2.5 to 3 s left. This is not fixed.
+What to try is to offer the part after an unstretched grace where exactly one more vote would make a quorum, and to check that against [late messages](../late-messages.md).
+
+Thirty seeds were too few to be sure of showing this: after one shift of the simulator's dice, none did. So the expected failure is now `nor_does_one_whose_replicas_slow_down_tenfold`, in which a part takes
+40 ms in the slow seconds, and not 10. Three of its first four seeds fail, with 1, 2 and 5 unknown. At 20 ms none of four did, nor of eight in which the fourth replica loses a quarter of the parts or more.
+`an_overload_that_stretches_the_replicas_waits_leaves_nothing_unknown` is unchanged. Its two seeds pass, but the bug can strike them too.

@@ -1,6 +1,6 @@
 # 64. At a real round trip, calls that only read a much-read record fail
 
-**Open in part.** In one simulated run of 40, over 0.5% of such a record's readers still end as conflicts. The last paragraph has the present state.
+**Open in part.** In one simulated run of 50, over 0.5% of such a record's readers or updates still end as conflicts. The last paragraph has the present state.
 
 **How it showed.** With `--round-trip-ms 70`, half of the calls read one record that changed twice a second. A fifth of all calls ended as conflicts, with no
 attacker. With stallers, half of the record's updates failed too.
@@ -49,3 +49,7 @@ Before that change, a line that never let readers go first saved 99% of the upda
 **With [parts offered at a distance](145-queued-readers-at-150-ms.md).** A deserter's part was in an update's way for 6 round trips more than it needed to be. The eight draws now pass. In 32 more, every update
 is saved, and at least 99.5% of readers in all but one, which has 99.45%. So `so_it_is_whatever_the_draw` has that one, and is expected to fail.
 On real processes, one run of `hot-read-stalls` at 70 ms and 100 calls a second, beside a silent liar, saved all 815 calls and all 20 updates. It had no control.
+
+**A test that does not rest on one draw.** Jobs' delays shifted the simulator's dice, and that one draw passed. The bug had not gone: of 200 draws, one saved 99.1% of the readers, and three
+lost an update, of about 25. It grows with the deserters. At 36 a second, two draws of four fail. At 100, all four do, and save 93 to 99.8% of the readers and 74 to 96% of the updates.
+So the expected failure is now `so_it_is_while_many_desert`, with 100 a second. The test of eight draws at 12 a second is unchanged, and about one shift of the dice in seven will fail it.

@@ -149,8 +149,9 @@ fn so_does_an_overload_by_many_members() {
 }
 
 /// Here peers' votes queue behind the parts too, so a round that has to be given up takes a second or two. Only four
-/// replicas work, and one never gets one part in twenty. They slow down in every fourth second, and so take 212 a second.
-fn uneven_overload(seed: u64) {
+/// replicas work, and one never gets one part in twenty. In every fourth second a part takes them `slow_ms`.
+/// Returns how many calls are saved a second.
+fn uneven_overload(slow_ms: u64, seed: u64) -> usize {
     let mut calls = calls(1, 8, 2);
     calls.random = SeedableRng::seed_from_u64(seed);
     calls.world.crash(replica(0, 4));
@@ -164,7 +165,7 @@ fn uneven_overload(seed: u64) {
                 if packet.is_to(replica(0, 3)) && header.id().0.0[0] < 13 {
                     return Fate::Drop;
                 }
-                ms(if (clock.get().0 / 1_000_000).is_multiple_of(4) { 10 } else { 4 })
+                ms(if (clock.get().0 / 1_000_000).is_multiple_of(4) { slow_ms } else { 4 })
             }
             _ => ms(0),
         };
@@ -186,16 +187,18 @@ fn uneven_overload(seed: u64) {
     let saved_per_s = (ended.len() - errors(&ended).len()) / 22;
     println!("{saved_per_s} saved a second, and {unknown} unknown");
     assert_eq!(unknown, 0, "bug 137: seed {seed}");
-    assert!(saved_per_s >= 180);
+    saved_per_s
 }
 
+/// The replicas take 212 a second.
 #[test]
 fn an_overload_that_stretches_the_replicas_waits_leaves_nothing_unknown() {
-    (0..2).for_each(uneven_overload);
+    (0..2).for_each(|seed| assert!(uneven_overload(10, seed) >= 180));
 }
 
+/// At 10 ms a part, about one seed in ten leaves an outcome unknown. At 40 ms most do.
 #[test]
 #[should_panic(expected = "bug 137:")]
-fn nor_does_it_with_other_seeds() {
-    (2..32).for_each(uneven_overload);
+fn nor_does_one_whose_replicas_slow_down_tenfold() {
+    (0..32).for_each(|seed| _ = uneven_overload(40, seed));
 }

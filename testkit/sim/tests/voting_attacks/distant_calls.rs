@@ -345,18 +345,18 @@ fn two_updates_a_second_of_a_much_read_record_are_saved_at_a_distance() {
 
 #[test]
 fn a_much_read_record_is_read_and_updated_at_a_distance_while_other_readers_desert() {
-    read_and_update_beside_deserters(0..8);
+    read_and_update_beside_deserters(12, 0..8);
 }
 
-/// This is the one draw in forty that loses too many readers.
+/// Twelve deserters a second lose too many calls in one draw of fifty. A hundred do so in any.
 #[test]
 #[should_panic(expected = "bug 64:")]
-fn so_it_is_whatever_the_draw() {
-    read_and_update_beside_deserters(28..29);
+fn so_it_is_while_many_desert() {
+    read_and_update_beside_deserters(100, 0..4);
 }
 
-fn read_and_update_beside_deserters(draws: std::ops::Range<u64>) {
-    let draws = Vec::from_iter(draws.map(|draw| much_read(12, draw)));
+fn read_and_update_beside_deserters(per_s: u16, draws: std::ops::Range<u64>) {
+    let draws = Vec::from_iter(draws.map(|draw| much_read(per_s, draw)));
     for saved in &draws {
         assert!(saved[0] >= 0.75 && saved[1] >= 0.4, "{saved:?} is worse than the known bug");
     }
