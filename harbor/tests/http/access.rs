@@ -137,7 +137,7 @@ fn nothing_about_the_data_is_served_without_the_token_and_replicas_cannot_be_con
         routes.extend(methods.map(|method| (path.clone(), method.to_uppercase())));
     }
     routes.retain(|(path, _)| path != "/healthz" && path != "/readyz");
-    assert_eq!(routes.len(), 15);
+    assert_eq!(routes.len(), 16);
 
     let token = &gateway.token;
     let wrong = ["".into(), "Bearer ".into(), format!("Bearer {token}0"), format!("Basic {token}")];
