@@ -32,7 +32,6 @@ const traffic = element("input", {
   onchange: () => send(traffic, "playground/traffic", { on: traffic.checked }),
 });
 
-byId("toolbar").append(element("label", { class: "row" }, traffic, "Settle sample claims", pace));
 byId("chosen-text").textContent = "This is a development cluster: choose a replica to kill it, or to make it lie.";
 byId("chosen-actions").hidden = true;
 byId("chosen-actions").append(
@@ -46,6 +45,8 @@ function show(latest) {
     kinds.append(...latest.kinds.map((kind) => element("option", {}, kind)));
     pace.textContent = `(${latest.claims_per_second} a second)`;
     kinds.value = "equivocate";
+    // Until now it was not known whether the switch is on.
+    byId("toolbar").append(element("label", { class: "row" }, traffic, "Settle sample claims", pace));
   }
   settings = latest;
   if (!isBusy(traffic)) traffic.checked = settings.traffic;
