@@ -476,6 +476,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [534. A member could find others' keys by probing a listing](534-probing-a-listing.md)
 - [535. One member's held seals could keep a disk full](535-held-until-spent.md)
 - [536. `export` denied a group in which the member could read some records](536-export-of-a-shared-group.md)
+- [537. A listing's time and cost show whether another member has a record](537-cost-of-a-listing.md) (open)
 - [550. Late messages caused more messages, until nothing was saved](550-lateness-feeds-itself.md)
 - [527. A mark for a revival let one liar undo a saved transaction in a shard that had lost one disk](527-mark-beside-sound-replicas.md)
 - [528. Two restored backups covered for a witness that had been rolled back](528-backups-cover-for-a-witness.md)

@@ -65,6 +65,23 @@ fn the_order_of_answers_does_not_single_out_anothers_key() {
 }
 
 #[test]
+#[should_panic(expected = "bug 537:")]
+fn the_cost_of_a_search_tells_nothing_of_anothers_record() {
+    let pages_within_share = |others: usize| {
+        let mut world = World::new(setup());
+        put_all(&mut world, mail("m2", 0..others), 1_000_000);
+        let seal = seal(&mut world);
+        let pages = (1..=400).map(|limit| query(seal, SHARD, "mail/00000", None, limit));
+        pages.map(|page| race(&mut world, [page], 5).len()).sum::<usize>()
+    };
+    let [without, with] = [0, 1].map(pages_within_share);
+    assert!(
+        10 * with > 9 * without,
+        "bug 537: {with} pages beside that record, and {without} without"
+    );
+}
+
+#[test]
 fn deleted_rows_are_paid_for_from_the_members_share() {
     let mut world = World::new(setup());
     put_all(&mut world, mail("m2", 0..32_768), 1);
