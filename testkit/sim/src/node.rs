@@ -167,7 +167,7 @@ impl Node {
         // Any copy that runs out of room is then rehearsed.
         recovery.keeps_damaged_files();
         // No simulation is large enough to spill for want of memory.
-        recovery.spill_beyond(0);
+        recovery.spill_eagerly();
         let readings = Arc::new(AtomicU32::new(0));
         let (job, counter) = (self.job, readings.clone());
         recovery.time_with(Box::new(move || job * counter.fetch_add(1, Relaxed)));

@@ -10,6 +10,10 @@ impl<T: Copy + Default> ByMember<T> {
         self.0.get(usize::from(member.0)).copied().unwrap_or_default()
     }
 
+    pub fn values(&self) -> impl Iterator<Item = T> {
+        self.0.iter().copied()
+    }
+
     pub fn get_mut(&mut self, member: MemberId) -> &mut T {
         let place = usize::from(member.0);
         if self.0.len() <= place {

@@ -108,6 +108,12 @@ pub(super) const MEMORY_PER_SHARED_ROOM: usize = 3;
 pub(super) const LEAST_SHARED_ROOM_BYTES: usize = 480 << 20;
 pub(super) const MOST_SHARED_ROOM_BYTES: usize = 1_200 << 20;
 
+/// While seals are held up, transactions are spilled once they take this share of the machine's memory, between the
+/// least and the most of the shared room. A spilled part costs the voter three times as much, so a replica that begins to
+/// spill at full load falls further behind.
+pub(super) const MEMORY_PER_UNSPILLED: usize = 8;
+pub(super) const LEAST_UNSPILLED_BYTES: usize = LEAST_SHARED_ROOM_BYTES / 3;
+
 // The scheduler.
 
 /// The longest that a tick goes on with one kind of job. For the first half of that it takes them as they came.

@@ -494,6 +494,11 @@ impl Policy {
         self.room.total()
     }
 
+    /// Whether so many `transactions` are too much to keep in memory while seals are held up.
+    pub fn is_short_of_room(&self, transactions: usize) -> bool {
+        self.room.is_short(transactions)
+    }
+
     // Work.
 
     pub fn may(&self, party: Party, work: Work, now: Timestamp) -> bool {

@@ -4,8 +4,8 @@ use ledgerline_protocol::{MemberId, Part, Shared, lists};
 
 use super::by_member::ByMember;
 use super::limits::{
-    ITEM_BYTES, LEAST_SHARED_ROOM_BYTES, MEMORY_PER_SHARED_ROOM, MOST_SHARED_ROOM_BYTES,
-    OWN_ROOM_BYTES, TRANSACTION_BYTES,
+    ITEM_BYTES, LEAST_SHARED_ROOM_BYTES, LEAST_UNSPILLED_BYTES, MEMORY_PER_SHARED_ROOM,
+    MEMORY_PER_UNSPILLED, MOST_SHARED_ROOM_BYTES, OWN_ROOM_BYTES, TRANSACTION_BYTES,
 };
 use crate::state::page_format::PAGE_BYTES;
 
@@ -60,6 +60,16 @@ impl Room {
     pub fn total(&self) -> usize {
         self.total
     }
+
+    /// Whether to spill, with so many `transactions` in memory: they take too much of the machine, or a member has used
+    /// half of what it may. Those that anyone could have made up are in no one's room.
+    pub fn is_short(&self, transactions: usize) -> bool {
+        let most = (self.memory_bytes / MEMORY_PER_UNSPILLED)
+            .clamp(LEAST_UNSPILLED_BYTES, MOST_SHARED_ROOM_BYTES);
+        let fullest = self.by_member.values().max().map_or(0, Self::beyond_own);
+        self.total.max(transactions * TRANSACTION_BYTES) >= most
+            || 2 * fullest >= self.shared_bytes().saturating_sub(self.shared)
+    }
 }
 
 #[cfg(test)]
@@ -94,6 +104,24 @@ mod tests {
                 >> 20
         });
         assert_eq!(grabbed_mib, [240, 240, 512, 600, 600]);
+    }
+
+    #[test]
+    fn a_large_machine_spills_later_but_before_any_member_is_out_of_room() {
+        let spills_at_mib = |(memory_bytes, members)| {
+            let mut room = Room { memory_bytes, ..Room::default() };
+            for member in (0..members).map(MemberId).cycle() {
+                assert!(room.fits(member, 64 << 20));
+                if room.is_short(0) {
+                    break;
+                }
+                room.reweigh(member, 0, 1 << 20);
+            }
+            room.total >> 20
+        };
+        let settings = [(0, 1), (0, 40), (4 << 30, 40), (32 << 30, 1), (32 << 30, 40)];
+        assert_eq!(settings.map(spills_at_mib), [160, 160, 512, 404, 1_200]);
+        assert_eq!([80_000, 82_000].map(|it| Room::default().is_short(it)), [false, true]);
     }
 
     #[test]

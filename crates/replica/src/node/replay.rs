@@ -47,9 +47,9 @@ impl<S: Store> Recovery<S> {
         self.0.cx.ledger.sealed_rows().size_for(memory_bytes);
     }
 
-    /// Sets how much its transactions may take in memory before old ones are moved to the store.
-    pub fn spill_beyond(&mut self, bytes: usize) {
-        self.0.table.spill_beyond(bytes);
+    /// Has old transactions moved to the store whenever seals are held up, and not only once memory is short.
+    pub fn spill_eagerly(&mut self) {
+        self.0.table.spill_eagerly();
     }
 
     /// Takes the log's next record. Sealed epochs go to the store on the way, so that a log of any

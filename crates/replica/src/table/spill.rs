@@ -17,10 +17,6 @@ use crate::safety::vote_rules::Lock;
 use crate::state::page_format::PAGE_BYTES;
 use crate::state::{ScratchRows, schema};
 
-/// The commits of more epochs than a few may wait in memory for their seals, while they take no more than this. What is spilled is written, read and deleted again,
-/// which a replica that has a backlog to clear after an outage can least afford.
-const SPILL_BEYOND_BYTES: usize = 160 << 20;
-
 /// The room for what questions have brought back. They can come much faster than a sweep does.
 const RESTORED_BYTES: usize = 16 << 20;
 
@@ -31,8 +27,10 @@ const BATCH_BYTES: usize = 8 << 20;
 /// A name and a value.
 type Row = (Vec<u8>, Vec<u8>);
 
+#[derive(Default)]
 pub(crate) struct Spill {
-    beyond_bytes: usize,
+    /// It spills whatever it may, though memory is not short.
+    is_eager: bool,
     /// Every closed epoch through this one has been looked at for spilling.
     swept_through: Epoch,
     /// How far a sweep has got, if one is under way.
@@ -42,20 +40,6 @@ pub(crate) struct Spill {
     restored_bytes: usize,
     /// What else they have had read, whether or not anything came back.
     searched_bytes: usize,
-}
-
-impl Default for Spill {
-    fn default() -> Spill {
-        let (swept_through, sweep_reached, restored, restored_bytes) = Default::default();
-        Spill {
-            beyond_bytes: SPILL_BEYOND_BYTES,
-            swept_through,
-            sweep_reached,
-            restored,
-            restored_bytes,
-            searched_bytes: 0,
-        }
-    }
 }
 
 /// The transaction that a message may have us look for.
@@ -132,8 +116,8 @@ fn delete_spilled(cx: &mut Context, entries: &[Entry]) {
 }
 
 impl Table {
-    pub fn spill_beyond(&mut self, bytes: usize) {
-        self.spill.beyond_bytes = bytes;
+    pub fn spill_eagerly(&mut self) {
+        self.spill.is_eager = true;
     }
 
     /// All that questions have ever had read, so that a caller can tell what its own has cost.
@@ -145,8 +129,8 @@ impl Table {
     pub fn spill(&mut self, cx: &mut Context) -> bool {
         self.make_room_to_restore(cx);
         let (first, last) = (first_to_spill_whole(cx), cx.closed());
-        let bytes = cx.policy.held_bytes().max(self.len() * TRANSACTION_BYTES);
-        if last < first || last <= self.spill.swept_through || bytes < self.spill.beyond_bytes {
+        let is_short = || self.spill.is_eager || cx.policy.is_short_of_room(self.len());
+        if last < first || last <= self.spill.swept_through || !is_short() {
             return false;
         }
         // A sweep never turns back, or it would spill in every tick whatever had been asked about.

@@ -52,7 +52,7 @@ fn a_replica_that_has_lost_a_spilled_row_stops_and_has_it_again_at_its_next_star
         let database = Arc::clone(&store.database);
         let mac_keys = Arc::new(MacKeys::new(world.charter().clone(), me, &key));
         let mut recovery = Recovery::new(mac_keys, world.verifier(), store, is_lossy.into());
-        recovery.spill_beyond(0);
+        recovery.spill_eagerly();
         for (number, record) in image.log_records().enumerate() {
             if is_lossy && number == held_up_records {
                 lose_a_spilled_row(&database);
