@@ -31,6 +31,7 @@ mod task;
 mod txn;
 
 pub use done::{Cleared, Done, Doubt, Idle, ReadError};
+pub use health::QueueDelay;
 pub use read::{Breadth, PARKED_FOR};
 pub use session::{Session, Step};
 pub use txn::Goal;

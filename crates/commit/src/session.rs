@@ -14,7 +14,7 @@ use ledgerline_protocol::{
 
 use crate::context::Context;
 use crate::done::{Done, Doubt, Idle, ReadError};
-use crate::health::HealthRecords;
+use crate::health::{HealthRecords, QueueDelay};
 use crate::inquiries::Inquiries;
 use crate::lookup::{Follower, Lookup, Question};
 use crate::read::{Breadth, Checker, QuietReads, Read, Share};
@@ -434,7 +434,7 @@ impl Session {
     }
 
     /// How long our requests wait in `shard`, by its replicas' reports. Below level 3 they make none.
-    pub fn queue_delay(&self, shard: ShardId, now: Timestamp) -> Option<Duration> {
+    pub fn queue_delay(&self, shard: ShardId, now: Timestamp) -> Option<QueueDelay> {
         let level = self.charter.level_at(self.clock_offset.to_theirs(now));
         (level >= Level::THIRD && self.charter.has_shard(shard))
             .then(|| self.health.queue_delay(shard, now))

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
 
+use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{Epoch, ShardId, Timestamp};
 use ledgerline_replica::{
     Change, Log, Newest, ROW_WORK_BYTES, Scanned, Snapshot, Space, Spare, Store, StoreError, Visit,
@@ -42,6 +43,8 @@ pub struct Hardware {
     /// Whether simulated time passes for that, and for each vote and ack that is heard. A tick then sends nothing
     /// until its work is done, and what arrives meanwhile waits, so replicas have a capacity.
     pub charges_for_work: bool,
+    /// By seat, how many times as long its jobs take.
+    pub slowness: [u32; REPLICAS],
 }
 
 impl Default for Hardware {
@@ -57,6 +60,7 @@ impl Default for Hardware {
             spare: None,
             job: Duration::ZERO,
             charges_for_work: false,
+            slowness: [1; REPLICAS],
         }
     }
 }

@@ -135,7 +135,7 @@ impl Node {
             wake: Timestamp::NEVER,
             signer: Signer::new(charter.consortium(), id, &key),
             mac_keys: Arc::new(MacKeys::new(charter.clone(), id, &key)),
-            job: hardware.job,
+            job: hardware.job * hardware.slowness[id.seat.index()],
             failures: 0,
             past_events: BTreeMap::new(),
         }

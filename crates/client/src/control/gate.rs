@@ -2,17 +2,25 @@
 //!
 //! It follows the **queue**, which is the longest of what the shard's replicas report, the lag of our own callers, and
 //! the time by which the last two round trips were both too long. The window doubles in a round trip with no queue,
-//! stands still at [`TARGET`], and halves in one with half as much again.
+//! stands still at [`TARGET`], and halves in one with half as much again. After a cut it grows more slowly.
 
 use std::time::Duration;
 
+use ledgerline_commit::QueueDelay;
 use ledgerline_protocol::Timestamp;
 
-/// The queue at which a window stands still. A commit passes three or four such queues.
+/// The queue at which a window stands still.
 const TARGET: Duration = Duration::from_millis(60);
+
+/// A commit waits in a replica's queue at least so often: with its part, with peers' votes, and for the ack's sync.
+const QUEUES_PER_COMMIT: u32 = 3;
 
 /// The most that one answer takes from a window, for each unit of its weight.
 const CUT: f64 = -0.5;
+
+/// For a second after a cut, a window grows at this share of its pace. A read from quick replicas takes far less time than
+/// a slow one's report, so at the full pace the window would overshoot each time that its queue had drained.
+const PACE_AFTER_CUT: f64 = 0.25;
 
 /// No replica sees a queue on the way to it. So a round trip counts as one beyond this, which distance and a noisy
 /// machine do not explain.
@@ -69,12 +77,16 @@ impl<T: Copy + Ord + Default> Lately<T> {
 struct Times {
     last_two: [Duration; 2],
     at: Timestamp,
+    /// Over about a second. Each counts for the time since the one before, since few end while a shard is slow.
+    mean: Duration,
     distance: Lately<Duration>,
 }
 
 impl Times {
     fn note(&mut self, took: Duration, now: Timestamp) {
         let before = if self.distance.present.is_some() { self.last_two[1] } else { took };
+        let weight = now.since(self.at).div_duration_f64(RECENT).min(1.0);
+        self.mean = self.mean.mul_f64(1.0 - weight) + took.mul_f64(weight);
         (self.last_two, self.at) = ([before, took], now);
         self.distance.note(took, DISTANCE_PERIOD, now);
     }
@@ -107,11 +119,12 @@ pub(super) struct Gate {
     /// Since when it has had requests in flight, and no answer.
     silent_since: Timestamp,
     lost_at: Timestamp,
+    cut_at: Timestamp,
 }
 
 impl Default for Gate {
     fn default() -> Gate {
-        let (used, in_flight, times, lost_at) = Default::default();
+        let (used, in_flight, times, lost_at, cut_at) = Default::default();
         Gate {
             window: HEADROOM.into(),
             used,
@@ -119,6 +132,7 @@ impl Default for Gate {
             times,
             silent_since: Timestamp::NEVER,
             lost_at,
+            cut_at,
         }
     }
 }
@@ -158,8 +172,18 @@ impl Gate {
         self.times.iter().any(|it| it.expected(now) > time)
     }
 
+    /// Reports cannot show whether a quick replica votes, and so whether commits wait for a slower one. Their time does.
+    /// The mean counts too, or a liar that votes by spells would have us run away from the slower one between them.
+    fn queue_met(&self, QueueDelay { least, most }: QueueDelay, now: Timestamp) -> Duration {
+        let commits = &self.times[Trip::Commit as usize];
+        let waited =
+            commits.recent(now)[1].max(commits.mean).saturating_sub(commits.distance.least());
+        (waited / QUEUES_PER_COMMIT).clamp(least, most)
+    }
+
     /// By what share of itself the window would change, if the queue stayed as it is for a round trip.
-    pub fn growth(&self, reported: Option<Duration>, lag: Duration, now: Timestamp) -> f64 {
+    pub fn growth(&self, reported: Option<QueueDelay>, lag: Duration, now: Timestamp) -> f64 {
+        let reported = reported.map(|it| self.queue_met(it, now));
         let is_reported = reported.is_some() && now.since(self.lost_at) >= RECENT;
         let timed = self.times.iter().map(|it| it.queue(is_reported, now));
         let queue = timed.chain(reported).fold(lag, Duration::max);
@@ -174,11 +198,14 @@ impl Gate {
 
     /// Changes the window `by` so much. It stays near what has been in flight, since only that much has been
     /// put to the test.
-    pub fn adjust(&mut self, by: f64) {
+    pub fn adjust(&mut self, by: f64, now: Timestamp) {
         let tested = f64::from(self.in_flight.most());
-        self.window = match by < 0.0 {
-            true => (self.window.min(tested) + by).max(1.0),
-            false => (self.window + by).min(self.window.max(2.0 * tested + f64::from(HEADROOM))),
-        };
+        if by < 0.0 {
+            (self.window, self.cut_at) = ((self.window.min(tested) + by).max(1.0), now);
+        } else {
+            let pace = if now.since(self.cut_at) < RECENT { PACE_AFTER_CUT } else { 1.0 };
+            let most = self.window.max(2.0 * tested + f64::from(HEADROOM));
+            self.window = (self.window + pace * by).min(most);
+        }
     }
 }

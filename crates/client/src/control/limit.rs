@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use ledgerline_commit::Done;
+use ledgerline_commit::{Done, QueueDelay};
 use ledgerline_protocol::{Reason, ShardId, Timestamp};
 use smallvec::SmallVec;
 
@@ -69,7 +69,7 @@ impl Permit {
 pub struct Feedback<'a> {
     pub done: &'a Done,
     /// See [`Session::queue_delay`](ledgerline_commit::Session::queue_delay).
-    pub reported: &'a dyn Fn(ShardId) -> Option<Duration>,
+    pub reported: &'a dyn Fn(ShardId) -> Option<QueueDelay>,
     /// How late callers are in taking their results. Their threads can be overloaded too.
     pub lag: Duration,
 }
@@ -306,7 +306,7 @@ impl<T> Limit<T> {
                     true => gate.lose(now),
                     false => gate.growth(reported(shard), lag, now),
                 };
-                gate.adjust(f64::from(weight) * growth);
+                gate.adjust(f64::from(weight) * growth, now);
             }
             gate.give_back(weight, now);
         }

@@ -47,6 +47,16 @@ const INTEREST: Duration = Duration::from_secs(2);
 /// For how long a replica's word is put last after it was shown to have made a bad MAC.
 const GARBLER_SUSPECTED: Duration = Duration::from_secs(60);
 
+/// The delay within which a quorum gets to our requests. A liar can move either bound only from one honest replica's
+/// report to the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct QueueDelay {
+    /// The third-worst report, which is the delay if the four quickest replicas all vote.
+    pub least: Duration,
+    /// The second worst, which is the delay if one of those four does not.
+    pub most: Duration,
+}
+
 /// All that is known of one replica.
 #[derive(Clone, Copy, Default)]
 struct Record {
@@ -166,16 +176,14 @@ impl HealthRecords {
         self.record(replica).queue_delay = (delay, now + Reply::DELAY_HOLDS_FOR);
     }
 
-    /// The delay within which a quorum gets to our requests, which is the third worst. A liar can move it only from
-    /// one honest replica's report to the next.
-    pub fn queue_delay(&self, shard: ShardId, now: Timestamp) -> Duration {
+    pub fn queue_delay(&self, shard: ShardId, now: Timestamp) -> QueueDelay {
         let mut delays =
             self.shard(shard).seats.each_ref().map(|record| match record.queue_delay {
                 (delay, until) if now < until => delay,
                 _ => Duration::ZERO,
             });
         delays.sort_unstable();
-        delays[OVERLAP - 1]
+        QueueDelay { least: delays[OVERLAP - 1], most: delays[RESPONSIVE - 1] }
     }
 
     pub fn arriving(&mut self, replica: ReplicaId, now: Timestamp) {

@@ -1,8 +1,8 @@
 //! Each member's queue delay, which its client's window follows.
 //!
 //! It is how long the member's oldest request has waited for the scheduler or for a permit, plus the length of a tick.
-//! While the scheduler puts jobs off, a member that has none waiting is within its fair share, and its delay is zero.
-//! So a flood is reported only to those who make it.
+//! While the scheduler puts jobs off, a member that has lately had none waiting is within its fair share, and its delay is
+//! zero. So a flood is reported only to those who make it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use ledgerline_protocol::{Address, Party, Reply, Timestamp};
 
 use super::backlog::Backlogs;
-use super::limits::{DELAY_STEP, TICK_PER_STEP};
+use super::limits::{DELAY_STEP, OVER_SHARE_FOR, TICK_PER_STEP};
 
 /// What one connection was last told.
 #[derive(Default)]
@@ -19,6 +19,8 @@ struct Told {
     at: Timestamp,
     /// When it last sent anything.
     active_at: Timestamp,
+    /// When its member last had a job put off.
+    put_off_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -77,7 +79,9 @@ impl Delays {
             let for_time = put_off.get(&to.party()).map(|waited| tick + *waited);
             let for_permit = backlogs.oldest(member).map(|came| clock.since(came));
             if told.active_at > since || for_time.or(for_permit).is_some() {
-                let unqueued = if put_off.is_empty() { tick } else { Duration::ZERO };
+                told.put_off_at = for_time.map_or(told.put_off_at, |_| now);
+                let is_spared = !put_off.is_empty() && now.since(told.put_off_at) >= OVER_SHARE_FOR;
+                let unqueued = if is_spared { Duration::ZERO } else { tick };
                 let delay = for_time.unwrap_or(unqueued) + for_permit.unwrap_or_default();
                 let delay = if delay < 2 * DELAY_STEP { Duration::ZERO } else { delay };
                 if told.is_outdated_by(delay, now) {

@@ -145,6 +145,10 @@ pub(super) const OWN_LARGE_JOBS: Rate = Rate { per_s: 250_000, burst: 32_000 };
 /// counts as none.
 pub(super) const DELAY_STEP: Duration = Duration::from_millis(15);
 
+/// A member whose job was put off counts as beyond its fair share for so long. If it were told of no queue whenever its
+/// own had just drained, its window would grow by more than it had been cut.
+pub(super) const OVER_SHARE_FOR: Duration = Duration::from_millis(500);
+
 /// The tick of a replica that never rests is at most so many times its step. The rest is the driver's work.
 pub(super) const TICK_PER_STEP: u32 = 16;
 

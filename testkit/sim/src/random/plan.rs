@@ -164,6 +164,7 @@ fn timing(dice: &mut Dice, is_long: bool) -> Timing {
 fn hardware(dice: &mut Dice, seed: u64) -> Hardware {
     Hardware {
         charges_for_work: false,
+        slowness: Hardware::default().slowness,
         job: ms(if seed % 16 == 2 { 5 } else { 0 }),
         sync: ms(dice.pick(&[0, 1, 8])),
         flush: ms(dice.pick(&[0, 20, 400])),

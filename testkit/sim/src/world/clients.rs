@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_adversary::{Hostile, Misbehaviour};
-use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, Idle, Session};
+use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, Idle, QueueDelay, Session};
 use ledgerline_protocol::{
     Address, Answer, Charter, Check, Decision, Draft, Entry, Header, Key, MemberId, Message, Query,
     ReplicaId, Reply, ShardId, Stamp, Submission, Tag, Target, Timestamp, Verifier, Violation,
@@ -231,7 +231,7 @@ impl World {
     }
 
     /// See [`Session::queue_delay`].
-    pub fn queue_delay(&self, member: MemberId, shard: ShardId) -> Option<Duration> {
+    pub fn queue_delay(&self, member: MemberId, shard: ShardId) -> Option<QueueDelay> {
         let client = self.clients.iter().find(|client| client.member == member)?;
         client.session.queue_delay(shard, client.clock.read(self.now))
     }

@@ -9,6 +9,7 @@ mod reports;
 mod rivals;
 mod surges;
 mod tight_quotas;
+mod unequal_machines;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

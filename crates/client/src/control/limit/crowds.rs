@@ -62,7 +62,8 @@ impl Crowd<'_> {
                     Trip::Read => Done::Read(Ok(Answer::Entry(Entry::Absent))),
                     _ => Done::Committed { proof: None, fast: true },
                 };
-                let (limit, reported) = (&mut limits[client], &|_| Some(waited));
+                let (limit, reported) =
+                    (&mut limits[client], &|_| Some(QueueDelay { least: waited, most: waited }));
                 limit.finish(permit, Some(Feedback { done, reported, lag: Duration::ZERO }), now);
                 if demand.trip == Trip::Read {
                     let decide_by = demand.send_by + KEPT_FOR_OUTCOME;

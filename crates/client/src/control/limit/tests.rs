@@ -18,20 +18,20 @@ struct Bench {
     sent: VecDeque<(u64, Permit)>,
     shed: Vec<u64>,
     /// What the replicas report, and how late the callers are.
-    reported: Option<Duration>,
+    reported: Option<QueueDelay>,
     lag: Duration,
 }
 
 impl Bench {
     fn new() -> Bench {
-        let ((calls, sent, shed, lag), reported) = (Default::default(), Some(Duration::ZERO));
+        let ((calls, sent, shed, lag), reported) = (Default::default(), between(0, 0));
         Bench { limit: Limit::new(2), now: Timestamp(1 << 40), calls, sent, shed, reported, lag }
     }
 
     /// Shard 0 has a limit of 1, which a request fills.
     fn overloaded() -> Bench {
         let mut bench = Bench::new();
-        bench.limit.shards[0].gate.adjust(-1.0);
+        bench.limit.shards[0].gate.adjust(-1.0, Timestamp::default());
         bench.call(&[0]);
         bench
     }
@@ -100,7 +100,7 @@ fn calls_that_have_begun_go_first_and_each_kind_in_the_order_of_their_age() {
 #[test]
 fn a_call_that_has_its_first_permit_has_begun_for_its_other_reads_too() {
     let mut bench = Bench::overloaded();
-    bench.limit.shards[1].gate.adjust(-1.0);
+    bench.limit.shards[1].gate.adjust(-1.0, Timestamp::default());
     let [_, rival, call] = [1, 1, 0].map(|shard| bench.call(&[shard]));
     bench.call_with(&[1], |it| it.call = call);
     assert_eq!([(); 5].map(|()| bench.end(None))[2..], [call, call, rival]);
@@ -170,16 +170,45 @@ fn window_after(bench: &mut Bench, trip: Trip, took: u64, done: &Done) -> usize 
     fill(bench)
 }
 
+fn between(least_ms: u64, most_ms: u64) -> Option<QueueDelay> {
+    Some(QueueDelay { least: ms(least_ms), most: ms(most_ms) })
+}
+
 const SAVED: Done = Done::Committed { proof: None, fast: true };
 
 #[test]
 fn a_round_trip_changes_the_window_by_the_reported_queue_or_by_the_callers_lag() {
     for (queue, window) in [(0, 64), (30, 48), (60, 32), (75, 24), (90, 16), (60_000, 16)] {
-        let told = Bench { reported: Some(ms(queue)), ..Bench::new() };
+        let told = Bench { reported: between(queue, queue), ..Bench::new() };
         for mut bench in [told, Bench { lag: ms(queue), ..Bench::new() }] {
             assert_eq!(window_after(&mut bench, Trip::Commit, 1, &SAVED), window, "at {queue} ms");
         }
     }
+}
+
+#[test]
+fn the_second_worst_report_counts_as_far_as_commits_are_slower_for_it() {
+    let change = |reported, took| {
+        let mut bench = Bench { reported, ..Bench::new() };
+        let [first, second] =
+            [100, took].map(|took| window_after(&mut bench, Trip::Commit, took, &SAVED));
+        second as f64 / first as f64
+    };
+    assert_eq!(
+        [100, 190, 280, 400].map(|took| change(between(0, 500), took)),
+        [2.0, 1.5, 1.0, 0.5]
+    );
+    assert_eq!([0, 60].map(|most| change(between(0, most), 600)), [2.0, 1.0]);
+}
+
+#[test]
+fn for_a_second_after_a_cut_a_window_grows_by_a_quarter_in_a_round_trip() {
+    let mut bench = Bench::new();
+    let windows = [90, 0, 0, 0, 0].map(|queue| {
+        bench.reported = between(queue, queue);
+        window_after(&mut bench, Trip::Commit, 300, &SAVED)
+    });
+    assert_eq!(windows, [16, 20, 25, 32, 64]);
 }
 
 #[test]
@@ -200,7 +229,7 @@ fn round_trips_count_as_a_queue_only_if_they_stay_too_long() {
             [distance, took, took].map(|took| window_after(&mut bench, Trip::Commit, took, done));
         second < first
     };
-    assert_eq!([750, 800].map(|took| shrinks(Some(ms(0)), 1, took, &SAVED)), [false, true]);
+    assert_eq!([750, 800].map(|took| shrinks(between(0, 0), 1, took, &SAVED)), [false, true]);
     assert_eq!([450, 500].map(|took| shrinks(None, 300, took, &SAVED)), [false, true]);
     assert!(!shrinks(None, 1, 900, &Done::Committed { proof: None, fast: false }));
 }
@@ -212,7 +241,7 @@ fn for_a_second_after_a_loss_a_much_shorter_trip_counts_as_a_queue_that_no_repli
     let rounds =
         [(1, SAVED), (400, SAVED), (400, given_up), (400, SAVED), (400, SAVED), (400, SAVED)];
     let windows = rounds.map(|(took, done)| window_after(&mut bench, Trip::Commit, took, &done));
-    assert_eq!(windows, [64, 128, 64, 32, 16, 32]);
+    assert_eq!(windows, [64, 128, 64, 32, 16, 20]);
 }
 
 #[test]
