@@ -42,9 +42,10 @@ impl<S: Store> Replica<S> {
         lap(&mut self.laps, "requests");
         // After the parts, so that a peer seldom has to pay for naming one.
         let said = batches.iter().flat_map(|(_, batch)| &batch.batch().said);
-        self.table.warm_entries(said.map(|said| said.stamp));
+        let mut guesses = &self.table.warm_said(said)[..];
         for (peer, batch) in batches {
-            self.agreement.hear(&mut self.cx, &mut self.table, peer, batch);
+            let guesses = guesses.split_off(..batch.batch().said.len()).expect("each has one");
+            self.agreement.hear(&mut self.cx, &mut self.table, peer, batch, guesses);
         }
         lap(&mut self.laps, "hearing peers");
     }

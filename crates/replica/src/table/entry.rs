@@ -41,6 +41,9 @@ pub(crate) struct Entry {
     /// Whether it is in the queue of each stage.
     #[borsh(skip)]
     pub(super) is_queued: [bool; 2],
+    /// Whether it is among the table's unsettled ones.
+    #[borsh(skip)]
+    pub(super) is_unsettled: bool,
 }
 
 const _: () = assert!(size_of::<Entry>() <= TRANSACTION_BYTES / 2);
@@ -63,6 +66,7 @@ impl Entry {
             locks: state::Handle::default(),
             pending: Pending::default(),
             is_queued: [false; 2],
+            is_unsettled: false,
         }
     }
 
