@@ -1,6 +1,6 @@
 //! [Warming](warm) the entries and the keys that a batch is about to use.
 
-use ledgerline_protocol::{Item, Key, Message, Query, Request, Said, Stamp, Target, Write};
+use ledgerline_protocol::{Item, Key, Message, Query, Request, Said, Stamp, Target};
 
 use super::{Entry, Guess, Handle, Table};
 use crate::context::Context;
@@ -72,11 +72,15 @@ impl Table {
         let due = self.to_vote.iter().copied().take_while(|stamp| stamp.ts <= cx.clock);
         let entries = self.warm_entries(due.take(WARMED_VOTES));
         warm_headers(&entries);
-        warm_parts(&entries);
+        warm_items(&entries);
         cx.ledger.locks().warm(items(&entries).map(|item| &item.key));
-        let unseen = entries.iter().filter(|entry| entry.pending.fetching.words.keys.is_none());
-        let claims =
-            unseen.flat_map(|entry| &entry.part).flat_map(|it| it.claims().take(WARMED_ITEMS));
+        let mut unseen = entries;
+        unseen.retain(|entry| entry.pending.fetching.words.keys.is_none());
+        warm_quotes(&unseen);
+        let claims = unseen
+            .iter()
+            .flat_map(|entry| &entry.part)
+            .flat_map(|it| it.claims().take(WARMED_ITEMS));
         cx.ledger.sealed_rows().warm(claims.map(|claim| claim.key));
     }
 
@@ -126,14 +130,16 @@ pub(super) fn warm_headers(entries: &[&Entry]) {
     warm(parts.map(|it| it.bytes() + it.items.len() + it.scans.len() + usize::from(it.salt[0])));
 }
 
-/// Their items, and their values' digests.
-fn warm_parts(entries: &[&Entry]) {
+/// Their keys, and how they use them.
+fn warm_items(entries: &[&Entry]) {
     warm(
         items(entries)
             .map(|it| it.key.as_str().bytes().last().map_or(0, usize::from) + it.access() as usize),
     );
-    warm(items(entries).map(|item| {
-        let value = if let Some(Write::Put(value)) = &item.write { value.len() } else { 0 };
-        value + item.quote.as_ref().and_then(|it| it.bytes().next()).map_or(0, usize::from)
-    }));
+}
+
+/// For a vote that has to compare them with the store itself.
+fn warm_quotes(entries: &[&Entry]) {
+    let quotes = items(entries).filter_map(|item| item.quote.as_ref());
+    warm(quotes.map(|quote| quote.bytes().next().map_or(0, usize::from)));
 }
