@@ -37,7 +37,7 @@ pub(crate) struct Entry {
     #[borsh(skip)]
     pub(super) locks: state::Handle,
     #[borsh(skip)]
-    pub pending: Pending,
+    pub pending: super::lazy::Lazy<Pending>,
     /// Whether it is in the queue of each stage.
     #[borsh(skip)]
     pub(super) is_queued: [bool; 2],
@@ -46,7 +46,7 @@ pub(crate) struct Entry {
     pub(super) is_unsettled: bool,
 }
 
-const _: () = assert!(size_of::<Entry>() <= TRANSACTION_BYTES / 2);
+const _: () = assert!(size_of::<Entry>() <= TRANSACTION_BYTES / 5);
 
 impl Entry {
     pub(super) fn new(stamp: Stamp, talk: Talk) -> Entry {
@@ -64,7 +64,7 @@ impl Entry {
             charge: Charge::default(),
             lock: Lock::None,
             locks: state::Handle::default(),
-            pending: Pending::default(),
+            pending: Default::default(),
             is_queued: [false; 2],
             is_unsettled: false,
         }

@@ -8,6 +8,7 @@ mod askers;
 mod commits;
 mod entry;
 mod facts;
+mod lazy;
 mod pending;
 mod proofs;
 mod rounds;
@@ -303,7 +304,9 @@ impl Table {
         self.set_unsettled(handle, false);
         let (_, mut entry) = self.slab.remove(handle.slot as usize);
         if let Some(header) = &entry.header {
-            cx.policy.release(header, &mut entry.pending.usage);
+            if let Some(pending) = &mut entry.pending.0 {
+                cx.policy.release(header, &mut pending.usage);
+            }
             cx.policy.reweigh(header, entry.charge, Charge::default());
         }
         entry
