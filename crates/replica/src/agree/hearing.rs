@@ -8,7 +8,7 @@ use ledgerline_protocol::{
 use super::{Agreement, equivocation, forget_if_rekeyed, telling};
 use crate::context::{Context, batch_bytes};
 use crate::io::Event;
-use crate::table::{Entry, Guess, Handle, Heard, KeptBatch, PATH_BYTES, Proof, Stage, Table, Talk};
+use crate::table::{Entry, Handle, Heard, KeptBatch, PATH_BYTES, Proof, Stage, Table, Talk};
 
 /// Whether a transaction's epoch can still do with news of it, and it is not too far ahead.
 fn is_current(cx: &Context, stamp: Stamp) -> bool {
@@ -22,9 +22,9 @@ fn load_for(
     cx: &mut Context,
     table: &mut Table,
     peer: ReplicaId,
-    (stamp, guess): (Stamp, Guess),
+    stamp: Stamp,
 ) -> Result<Option<Handle>, Unpaid> {
-    match table.find_by(guess, &stamp) {
+    match table.find(stamp) {
         None if table.may_be_spilled(cx, stamp) => {
             cx.may_ask_for_work(Party::Replica(peer)).then_some(()).ok_or(Unpaid)?;
             let before = table.restored_bytes();
@@ -71,14 +71,13 @@ fn note_flags(cx: &Context, entry: &mut Entry, peer: Seat, said: &Said) {
 }
 
 impl Agreement {
-    /// Keeps the votes and acks of a batch that are news, and answers its repeats. Each has one of the `guesses`.
+    /// Keeps the votes and acks of a batch that are news, and answers its repeats.
     pub fn hear(
         &mut self,
         cx: &mut Context,
         table: &mut Table,
         peer: ReplicaId,
         signed: Verified<SignedBatch>,
-        guesses: &[Guess],
     ) {
         let batch = signed.batch().clone();
         let counts = |said: &Said| {
@@ -91,8 +90,7 @@ impl Agreement {
         let (mut news, mut repeated, mut firsts) =
             (Vec::with_capacity(counted.len()), Vec::new(), 0);
         for (said, place) in counted {
-            let guess = guesses[place as usize];
-            let Some(handle) = self.entry_for(cx, table, peer, (said, guess)) else { continue };
+            let Some(handle) = self.entry_for(cx, table, peer, said) else { continue };
             repeated.extend((said.is_repeat && peer != cx.me).then_some(handle));
             let entry = &mut table[handle];
             if entry.state().verdict().is_none() {
@@ -128,9 +126,9 @@ impl Agreement {
         cx: &mut Context,
         table: &mut Table,
         peer: ReplicaId,
-        (said, guess): (&Said, Guess),
+        said: &Said,
     ) -> Option<Handle> {
-        if let Some(handle) = load_for(cx, table, peer, (said.stamp, guess)).ok()? {
+        if let Some(handle) = load_for(cx, table, peer, said.stamp).ok()? {
             return Some(handle);
         }
         if !takes_new(cx, said.stamp, said.is_repeat) {
@@ -155,7 +153,7 @@ impl Agreement {
         stamp: Stamp,
         quorum: Show,
     ) {
-        let Ok(known) = load_for(cx, table, peer, (stamp, Guess::default())) else { return };
+        let Ok(known) = load_for(cx, table, peer, stamp) else { return };
         let is_news = match (known.map(|handle| table[handle].state()), &quorum) {
             (None, _) => takes_new(cx, stamp, true),
             (Some(state), _) if state.verdict().is_some() => false,

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
-use ledgerline_protocol::{Reason, Round, Stamp, Timestamp};
+use ledgerline_protocol::{Reason, Round, Stamp, Tally, Timestamp};
 
 use crate::context::Context;
 use crate::io::Event;
@@ -79,7 +79,7 @@ fn gives_up_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<Reason>
 fn forget_if_rekeyed(cx: &Context, entry: &mut Entry) {
     let version = cx.charter.at(entry.stamp.ts).version();
     if std::mem::replace(&mut entry.talk.heard_under, version) != version {
-        (entry.talk.votes, entry.talk.acks) = Default::default();
+        (entry.talk.votes, entry.talk.acks) = (Tally::default(), Tally::default());
     }
 }
 

@@ -42,10 +42,9 @@ impl<S: Store> Replica<S> {
         lap(&mut self.laps, "requests");
         // After the parts, so that a peer seldom has to pay for naming one.
         let said = batches.iter().flat_map(|(_, batch)| &batch.batch().said);
-        let mut guesses = &self.table.warm_said(said)[..];
+        self.table.warm_entries(said.map(|said| said.stamp));
         for (peer, batch) in batches {
-            let guesses = guesses.split_off(..batch.batch().said.len()).expect("each has one");
-            self.agreement.hear(&mut self.cx, &mut self.table, peer, batch, guesses);
+            self.agreement.hear(&mut self.cx, &mut self.table, peer, batch);
         }
         lap(&mut self.laps, "hearing peers");
     }

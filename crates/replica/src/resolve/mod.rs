@@ -230,7 +230,7 @@ impl Resolver {
                 entry.pending.note_ending(Ending::Abandoned);
             }
         }
-        let Pending { mut usage, ending, .. } = *entry.pending.0.take().unwrap_or_default();
+        let Pending { mut usage, ending, .. } = std::mem::take(&mut entry.pending);
         if cx.policy.decided(entry.header(), &mut usage, decision, ending, cx.now) {
             cx.events.note(Event::Stalled);
         }

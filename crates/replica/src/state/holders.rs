@@ -170,12 +170,6 @@ impl Holders {
         (self.written.within(range).map(key_of), self.written.runs())
     }
 
-    /// The part that has a key to itself.
-    pub fn lone_part(&self, place: Place) -> Option<&Part> {
-        let Place::Alone { holder, .. } = place else { return None };
-        Some(&self.holders[holder as usize].part)
-    }
-
     pub fn touch(&self, place: Place) -> usize {
         match place {
             Place::Alone { holder, .. } => self.holders[holder as usize].lock as usize,

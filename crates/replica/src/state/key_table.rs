@@ -47,13 +47,7 @@ impl KeyTable {
     /// See [`warm`].
     pub fn warm<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
         let hashes = Warming::from_iter(keys.into_iter().map(|key| self.slots.hash(bytes(key))));
-        let found = self.warm_slots(hashes.into_iter());
-        // A lookup compares the key with the one that its slot points to.
-        let lone = found.iter().filter_map(|slot| self.holders.lone_part(slot.locks?));
-        warm(lone.map(|part| part.items.len()));
-        let targets = Targets(&self.holders, &self.last_writes);
-        let last_byte = |key: &[u8]| key.last().map_or(0, |byte| usize::from(*byte ^ key[0]));
-        warm(found.iter().filter_map(|slot| targets.key_of(slot)).map(last_byte));
+        self.warm_slots(hashes.into_iter());
     }
 
     /// The same, for a [release](Self::release).
@@ -61,13 +55,12 @@ impl KeyTable {
         self.warm_slots(uses.iter().map(|it| it.hash));
     }
 
-    fn warm_slots(&self, hashes: impl Iterator<Item = u64>) -> Warming<Slot> {
+    fn warm_slots(&self, hashes: impl Iterator<Item = u64>) {
         let found = Warming::from_iter(hashes.filter_map(|hash| self.slots.guess(hash)));
         warm(found.iter().map(|slot| {
             let last_write = self.last_writes.write_at(slot.last_write).map_or(0, LastWrite::touch);
             last_write ^ slot.locks.map_or(0, |it| self.holders.touch(it))
         }));
-        found
     }
 
     /// The same, for a change to the locks of some parts.
@@ -76,8 +69,7 @@ impl KeyTable {
     }
 
     pub(super) fn on(&self, key: &Key) -> Option<OnKey<'_>> {
-        let place = self.slots.locks(bytes(key), Targets(&self.holders, &self.last_writes))?;
-        Some(self.holders.at(place))
+        self.slot(bytes(key)).locks.map(|place| self.holders.at(place))
     }
 
     /// Changes a part's lock to a different one.

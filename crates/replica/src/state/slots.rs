@@ -42,22 +42,17 @@ impl Slot {
 #[derive(Clone, Copy)]
 pub(super) struct Targets<'a>(pub &'a Holders, pub &'a LastWrites);
 
-impl<'a> Targets<'a> {
+impl Targets<'_> {
     fn is_live(self, slot: &Slot) -> bool {
         let Targets(_, last_writes) = self;
         slot.locks.is_some() || last_writes.write_at(slot.last_write).is_some()
     }
 
     fn is_for(self, slot: &Slot, key: &[u8]) -> bool {
-        self.key_of(slot) == Some(key)
-    }
-
-    /// A void slot has none.
-    pub fn key_of(self, slot: &Slot) -> Option<&'a [u8]> {
         let Targets(holders, last_writes) = self;
         let locked = slot.locks.map(|place| holders.key_at(place).as_str().as_bytes());
         let written = || last_writes.key_at(slot.last_write).map(str::as_bytes);
-        locked.or_else(written)
+        locked.or_else(written) == Some(key)
     }
 }
 
@@ -98,14 +93,6 @@ impl Slots {
         let hash = self.hash(key);
         let is_it = |slot: &Slot| slot.hash == hash && targets.is_for(slot, key);
         self.pieces[piece_of(hash)].find(hash, is_it).copied().unwrap_or_default()
-    }
-
-    /// Where a key's locks are. It reads nothing that a slot without any points to.
-    pub fn locks(&self, key: &[u8], targets: Targets) -> Option<Place> {
-        let hash = self.hash(key);
-        let is_it =
-            |slot: &Slot| slot.hash == hash && slot.locks.is_some() && targets.is_for(slot, key);
-        self.pieces[piece_of(hash)].find(hash, is_it)?.locks
     }
 
     /// A new slot is void until it points to something that has its key.

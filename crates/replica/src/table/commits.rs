@@ -80,12 +80,11 @@ impl Table {
         let (writes, mut evicted) =
             (cx.ledger.note_release(&release), Vec::with_capacity(stamps.len()));
         for (stamps, first) in stamps.chunks(WARMED_AT_ONCE).zip((0..).step_by(WARMED_AT_ONCE)) {
-            let guesses = self.warm_commits(cx, stamps);
+            self.warm_with_locks(cx, stamps.iter().copied());
             cx.ledger.locks().warm_uses(release.uses(first, first + stamps.len()));
-            for ((&stamp, guess), place) in stamps.iter().zip(guesses).zip(first..) {
-                let handle = self
-                    .find_by(guess, &stamp)
-                    .expect("a commit stays in memory until it is applied");
+            for (&stamp, place) in stamps.iter().zip(first..) {
+                let handle =
+                    self.find(stamp).expect("a commit stays in memory until it is applied");
                 let Entry { part, lock, locks, .. } = &mut self[handle];
                 assert_eq!(std::mem::replace(lock, Lock::None), Lock::Committed);
                 let part = part.as_deref().expect("it was listed with its part");

@@ -37,16 +37,13 @@ pub(crate) struct Entry {
     #[borsh(skip)]
     pub(super) locks: state::Handle,
     #[borsh(skip)]
-    pub pending: super::lazy::Lazy<Pending>,
+    pub pending: Pending,
     /// Whether it is in the queue of each stage.
     #[borsh(skip)]
     pub(super) is_queued: [bool; 2],
-    /// Whether it is among the table's unsettled ones.
-    #[borsh(skip)]
-    pub(super) is_unsettled: bool,
 }
 
-const _: () = assert!(size_of::<Entry>() <= TRANSACTION_BYTES / 5);
+const _: () = assert!(size_of::<Entry>() <= TRANSACTION_BYTES / 2);
 
 impl Entry {
     pub(super) fn new(stamp: Stamp, talk: Talk) -> Entry {
@@ -64,9 +61,8 @@ impl Entry {
             charge: Charge::default(),
             lock: Lock::None,
             locks: state::Handle::default(),
-            pending: Default::default(),
+            pending: Pending::default(),
             is_queued: [false; 2],
-            is_unsettled: false,
         }
     }
 

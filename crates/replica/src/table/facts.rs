@@ -109,8 +109,11 @@ impl Table {
             entry.weigh(cx);
         }
         let (lock, was_waiting) = (entry.due_lock(), could_vote && entry.part.is_some());
-        let is_unsettled = entry.is_held() || entry.lacks_committed_part();
-        self.set_unsettled(handle, is_unsettled);
+        if entry.is_held() || entry.lacks_committed_part() {
+            self.unsettled.insert(stamp);
+        } else {
+            self.unsettled.remove(&stamp);
+        }
         if fact.is_commit() {
             self.listed.note_commit(cx.epoch_of(stamp));
             self.newest.note_commit(&self[handle].header().clone());

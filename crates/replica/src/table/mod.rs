@@ -8,7 +8,6 @@ mod askers;
 mod commits;
 mod entry;
 mod facts;
-mod lazy;
 mod pending;
 mod proofs;
 mod rounds;
@@ -44,10 +43,6 @@ pub(crate) struct Handle {
     /// Tells the entries that have had one slot apart.
     serial: u32,
 }
-
-/// Where a stamp's entry probably is. Warming finds that out, and spares the stage a second search.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Guess(Option<Handle>);
 
 /// A stage that is woken by handle. Voting goes by the order of stamps.
 #[derive(Clone, Copy)]
@@ -126,18 +121,12 @@ impl Table {
     }
 
     /// Nearly always the entry of this stamp, which it does not read.
-    fn guess(&self, stamp: &Stamp) -> Guess {
+    fn guess(&self, stamp: Stamp) -> Option<&Entry> {
         let hash = self.hasher.hash_one(stamp);
-        Guess(self.by_stamp.find(hash, |it| it.0 == hash).map(|it| it.1))
+        self.by_stamp.find(hash, |it| it.0 == hash).map(|it| &self[it.1])
     }
 
-    /// What [`find`](Self::find) gives. It is quicker with a right `guess`.
-    pub fn find_by(&self, Guess(guess): Guess, stamp: &Stamp) -> Option<Handle> {
-        let is_right = |it: &Handle| self.live(*it).is_some_and(|entry| entry.stamp == *stamp);
-        guess.filter(is_right).or_else(|| self.find(*stamp))
-    }
-
-    /// One that is in memory, for a look at it.
+    /// The same, for a look at it.
     pub fn get(&self, stamp: Stamp) -> Option<&Entry> {
         self.find(stamp).map(|handle| &self[handle])
     }
@@ -285,28 +274,16 @@ impl Table {
         &self.unsettled
     }
 
-    fn set_unsettled(&mut self, handle: Handle, is_unsettled: bool) {
-        let entry = &mut self[handle];
-        let stamp = entry.stamp;
-        match (std::mem::replace(&mut entry.is_unsettled, is_unsettled), is_unsettled) {
-            (false, true) => _ = self.unsettled.insert(stamp),
-            (true, false) => _ = self.unsettled.remove(&stamp),
-            _ => {}
-        }
-    }
-
     /// Takes a transaction, and all that hangs on it, out of memory.
     pub fn evict(&mut self, cx: &mut Context, stamp: Stamp) -> Box<Entry> {
         let handle = self.order.remove(&stamp).expect("only a known one is evicted");
         let found = self.by_stamp.find_entry(self.hasher.hash_one(stamp), |it| it.1 == handle);
         found.expect("every entry can be found").remove();
         self.set_lock(cx, handle, Lock::None);
-        self.set_unsettled(handle, false);
+        self.unsettled.remove(&stamp);
         let (_, mut entry) = self.slab.remove(handle.slot as usize);
         if let Some(header) = &entry.header {
-            if let Some(pending) = &mut entry.pending.0 {
-                cx.policy.release(header, &mut pending.usage);
-            }
+            cx.policy.release(header, &mut entry.pending.usage);
             cx.policy.reweigh(header, entry.charge, Charge::default());
         }
         entry

@@ -136,8 +136,7 @@ impl Table {
             }
             self.record_with(cx, handle, Fact::verdict(round), Some(acks));
             let talk = &mut self[handle].talk;
-            (talk.votes, talk.acks, talk.owes_verdict) =
-                (Default::default(), Default::default(), true);
+            (talk.votes, talk.acks, talk.owes_verdict) = (Tally::default(), Tally::default(), true);
             self.wake(Stage::Resolve, handle);
         }
         is_news

@@ -32,8 +32,8 @@ pub(crate) struct Talk {
     pub repeated_at: Timestamp,
     pub voted_yes_at: Option<Timestamp>,
     /// Each replica's newest vote and ack, our own included, until there is a verdict.
-    pub votes: super::lazy::Lazy<Tally<Heard>>,
-    pub acks: super::lazy::Lazy<Tally<Heard>>,
+    pub votes: Tally<Heard>,
+    pub acks: Tally<Heard>,
     /// The version of the charter whose keys those were checked against.
     pub heard_under: u32,
     /// Why each replica that gave a reason voted no.
