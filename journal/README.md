@@ -59,6 +59,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [What the disk costs, and what was done about it](store-costs.md)
 - [What it costs to apply an epoch](applying-costs.md)
 - [The sealer, and jobs](sealer.md)
+- [What is left on the voting thread](voter.md). *Gone:* three small changes that gained nothing
 - [How cheap the store can be on RocksDB](store-floor.md)
 - [A full disk, and a store that outgrows its upkeep](full-disk.md)
 - [Reading less, and taking turns at a hot record](remembering-records.md). *Gone:* express connections, for [batches](batches.md)
@@ -75,6 +76,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [What a liar's false starts cost its peers](false-starts.md)
 - [Less work for each part](less-for-each-part.md)
 - [One table of keys, and warming](key-table.md). *Gone:* cutting slices early, for [the sealer](sealer.md)
+- [What is left on the voting thread](voter.md). *Gone:* three small changes that gained nothing
 - [The fleet, with five votes](five-vote-fleet.md)
 - [The order of locked keys](key-order.md). *Gone:* for [families](families.md)
 - [Families: a scan costs what it finds](families.md)
