@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::try_join_all;
 use ledgerline_client::{Asked, Charter, Client, IDEMPOTENCY_TABLE, Key, Options, Transaction};
 use ledgerline_harbor::{
-    Adjudicate, ClaimId, Coordinate, Correct, Coverage, Deductible, Enrol, Line, Operation, Refund,
-    Reverse, Submit, Void,
+    Adjudicate, ClaimId, ContractId, Coordinate, Correct, Coverage, Deductible, Enrol, FeeSchedule,
+    HOSPITAL, Line, Offer, Operation, Refund, Reverse, Submit, Void,
 };
 
 use crate::common::{PATIENCE, TestCluster};
@@ -124,4 +125,27 @@ async fn each_operation_costs_just_what_the_table_says() {
         }
     }
     panic!("no patient's claims were saved in their first attempts");
+}
+
+/// Each of them publishes the insurer's keyring, so they are run again in turn. That must ask nothing more.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_insurers_first_offers_share_their_round_trips() {
+    let cluster = TestCluster::start(&harbor_plan(1, 40));
+    let insurer = cluster.client(0).await;
+    let members = insurer.charter().terms().members.iter();
+    let offers = Vec::from_iter(members.filter(|it| it.role == HOSPITAL).map(|hospital| Offer {
+        contract: ContractId { payer: insurer.name().into(), provider: hospital.name.clone() },
+        schedule: FeeSchedule { fees: [(PROCEDURE.into(), 10_000)].into() },
+        days: Default::default(),
+    }));
+    let offers = &offers;
+    let work = |transaction: Transaction| async move {
+        try_join_all(offers.iter().map(|it| it.run(&transaction))).await
+    };
+    insurer.meter().take();
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    let saved = insurer.transact_with(options, work).await.unwrap();
+    assert!(saved.attempts > 1 && offers.len() >= 30);
+    let asked = insurer.meter().take();
+    assert!(asked.round_trips < offers.len(), "{asked:?}");
 }

@@ -312,6 +312,14 @@ fn calls_at_a_distant_record_are_batched_unless_that_is_turned_off() {
     }
 }
 
+/// An insurer's offers to some thirty hospitals are loaded in one transaction.
+#[test]
+fn harbor_loads_and_runs_at_a_distance() {
+    let flags = "--shards 1 --members 40 --rate 100 --seconds 3 --round-trip-ms 70";
+    let report = clean_run(&tempdir().unwrap(), flags);
+    assert!(number(&report, "p50_ms") >= 70.0, "{report}");
+}
+
 #[test]
 #[ignore = "it is timed"]
 fn distant_clients_do_not_take_the_slow_path_for_an_overload() {

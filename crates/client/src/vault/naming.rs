@@ -220,8 +220,14 @@ impl Transaction {
         if self.get(&gift).await?.is_none() {
             vault.learn_names().await?;
             let Pseudonyms(secret) = vault.own_pseudonyms()?;
-            let newest = vault.current(holder).await?;
-            let mut theirs = vec![CipherKey::of_signing_key(&vault.signing_key(holder)?.0), newest];
+            // Once for the call. A member's first offers all publish its keyring, and so are run again in turn.
+            let list = self.get_aside(list_of(holder)).await?;
+            let (list, signing) = (
+                Published::decode(list.as_deref().unwrap_or_default()),
+                vault.signing_key(holder)?,
+            );
+            let mut theirs = vec![CipherKey::of_signing_key(&signing.0)];
+            theirs.extend(list.current(holder, &signing.0));
             theirs.dedup();
             let copy = |key| {
                 vault.keys().encrypt(
