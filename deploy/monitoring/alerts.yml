@@ -43,6 +43,15 @@ groups:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day"
           runbook_url: file:///usr/share/ledgerline/docs/operate/alerts.md#a-disk-is-filling
 
+      # While seals are held up, room goes seven times as fast as usual, so the last hour says little.
+      - alert: LedgerlineDiskFullSoon
+        expr: ledgerline_room_bytes / (-60 * deriv(ledgerline_room_bytes[5m]) > 0) < 90 and ledgerline_room_bytes > 0 and ledgerline_seal_lag_seconds > 30
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.instance }} will refuse new data in {{ $value | printf "%.0f" }} minutes, unless its seals resume'
+          runbook_url: file:///usr/share/ledgerline/docs/operate/alerts.md#a-disk-is-filling
+
       - alert: LedgerlineDiskFull
         expr: min_over_time(ledgerline_room_bytes[2m]) == 0
         labels: { severity: critical }

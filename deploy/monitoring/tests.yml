@@ -46,6 +46,22 @@ tests:
         eval_time: 10m
         exp_samples: [{ labels: '{instance="sick"}', value: 1 }]
 
+  - name: LedgerlineDiskFullSoon
+    interval: 1m
+    input_series:
+      - { series: 'ledgerline_room_bytes{instance="sick"}', values: 9000x59 9000-100x10 }
+      - { series: 'ledgerline_room_bytes{instance="well"}', values: 9000x59 9000-50x10 }
+      - { series: 'ledgerline_room_bytes{instance="merging"}', values: 9000x59 9000-100x10 }
+      - { series: 'ledgerline_room_bytes{instance="gaining"}', values: 9000x59 9000+100x10 }
+      - { series: 'ledgerline_seal_lag_seconds{instance="sick"}', values: 3x59 3+60x10 }
+      - { series: 'ledgerline_seal_lag_seconds{instance="well"}', values: 3x59 3+60x10 }
+      - { series: 'ledgerline_seal_lag_seconds{instance="merging"}', values: 3x70 }
+      - { series: 'ledgerline_seal_lag_seconds{instance="gaining"}', values: 600x70 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="LedgerlineDiskFullSoon", alertstate="firing"})
+        eval_time: 68m
+        exp_samples: [{ labels: '{instance="sick"}', value: 1 }]
+
   - name: LedgerlineDiskFull
     interval: 1m
     input_series:
