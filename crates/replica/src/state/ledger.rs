@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use ledgerline_protocol::{
-    Charter, Cover, Entry, Epoch, Key, Part, Seal, Selection, ShardId, Stamp, Timestamp, Version,
-    Write, decode_stored,
+    Charter, Cover, Entry, Epoch, Key, Part, Seal, Selection, ShardId, Stamp, Timestamp, Value,
+    Version, Write, decode_stored,
 };
 
 use super::KeyTable;
@@ -20,7 +20,7 @@ use super::ranges::{CutShort, Reach};
 use super::recent::Watermarks;
 use super::room::Room;
 use super::row_cache::Staged;
-use super::schema::{self, History, Metadata, Need, RecordRow, Stored};
+use super::schema::{self, History, Metadata, Need, RecordRow, SpilledWrite, Stored};
 use super::scratch::{Scratch, ScratchRows};
 use super::sealed_rows::{AsOf, SealedRows};
 use super::subtotals::Subtotals;
@@ -623,12 +623,30 @@ impl<S: Store + ?Sized> Ledger<S> {
                 schema::stamped_after(schema::SPILLED_WRITES, key.as_str(), self.unsealed_from());
             let work_bytes = self.scan_scratch(&rows, &mut |_, row| {
                 self.note_load(row.len());
-                self.parse(row).map_or(ControlFlow::Break(()), |(stamp, write)| take(stamp, write))
+                let write = self.spilled_write(row);
+                write.map_or(ControlFlow::Break(()), |(stamp, write)| take(stamp, write))
             });
             self.note_work(SEEK_WORK_BYTES + work_bytes);
         }
         writes.sort_unstable_by_key(|(stamp, _)| *stamp);
         writes
+    }
+
+    fn spilled_write(&self, row: &[u8]) -> Option<(Stamp, Write)> {
+        let (stamp, place) = match self.parse(row)? {
+            (stamp, SpilledWrite::Whole(write)) => return Some((stamp, write)),
+            (stamp, SpilledWrite::Document { place }) => (stamp, place),
+        };
+        let name = schema::spilled_document(stamp, place);
+        let (value, work_bytes) =
+            self.first_scratch::<Value>(&(name.clone()..schema::just_after(&name)));
+        self.note_work(SEEK_WORK_BYTES + work_bytes);
+        let Some(value) = value else {
+            self.note_loss();
+            return None;
+        };
+        self.note_load(value.len());
+        Some((stamp, Write::Put(value)))
     }
 
     /// Goes through a request's keys, unless the store has to load too much for them. The next attempt

@@ -33,11 +33,11 @@ pub(crate) const SWEEP: u8 = b's';
 pub(crate) const WANTED: u8 = b'n';
 /// A row of [`DATA`] that was lately replaced or deleted, by its key and then by the epoch that did so.
 pub(crate) const REPLACED: [u8; 2] = [b'u', b'v'];
-/// A spilled transaction, by whether it has committed and then by its stamp.
+/// A spilled transaction, by whether it has committed and then by its stamp. A commit's documents follow it.
 pub(crate) const SPILLED: u8 = b't';
 /// A spilled transaction's add, by its key and then oldest first.
 pub(crate) const SPILLED_ADDS: u8 = b'a';
-/// Any other of its writes, by its key and then newest first.
+/// Any other of its writes, by its key and then newest first: a stamp and a [`SpilledWrite`].
 pub(crate) const SPILLED_WRITES: u8 = b'w';
 /// A sealed write to a record that has left memory, by its key and then newest first: a `LastWrite`.
 pub(crate) const OLDER_WRITES: u8 = b'o';
@@ -145,6 +145,20 @@ fn sortable(stamp: Stamp) -> impl Iterator<Item = u8> {
 
 pub(crate) fn spilled(committed: bool, stamp: Stamp) -> Vec<u8> {
     [SPILLED, committed.into()].into_iter().chain(sortable(stamp)).collect()
+}
+
+/// The row of the value that a spilled commit puts with the item at this `place` of its part.
+pub(crate) fn spilled_document(stamp: Stamp, place: u16) -> Vec<u8> {
+    spilled(true, stamp).into_iter().chain(place.to_be_bytes()).collect()
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum SpilledWrite {
+    Whole(Write),
+    /// A put whose value has [a row of its own](spilled_document).
+    Document {
+        place: u16,
+    },
 }
 
 /// A row of [`SPILLED_WRITES`], or how one of [`OLDER_WRITES`] begins.

@@ -19,6 +19,8 @@ pub(crate) struct Entry {
     pub stamp: Stamp,
     /// Votes and acks name bare stamps. A header is kept only if it names this shard.
     pub header: Option<Header>,
+    /// It is spilled beside these, so that its documents can lie apart.
+    #[borsh(skip)]
     pub part: Option<Arc<Part>>,
     pub(super) header_logged: bool,
     pub(super) part_logged: bool,

@@ -4,18 +4,21 @@
 //! if it has committed, when its epoch is the next to be sealed. Anyone can make up the others without
 //! end, so they lie apart, where nothing has to go through them. All are scratch rows, so none is lost unseen.
 
+mod rows;
+
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 
-use ledgerline_protocol::{Epoch, Message, Part, Peer, Request, Stamp, Write, encode};
+use ledgerline_protocol::{Epoch, Message, Peer, Request, Stamp};
 
+use self::rows::all_rows;
 use super::{Entry, Handle, Table};
 use crate::admit::TRANSACTION_BYTES;
 use crate::context::{Context, EPOCHS_IN_MEMORY};
 use crate::io::Event;
 use crate::safety::vote_rules::Lock;
+use crate::state::ScratchRows;
 use crate::state::page_format::PAGE_BYTES;
-use crate::state::{ScratchRows, schema};
 
 /// The room for what questions have brought back. They can come much faster than a sweep does.
 const RESTORED_BYTES: usize = 16 << 20;
@@ -23,9 +26,6 @@ const RESTORED_BYTES: usize = 16 << 20;
 /// Transactions moved at a time, unless their parts come to so many bytes first.
 const BATCH: usize = 512;
 const BATCH_BYTES: usize = 8 << 20;
-
-/// A name and a value.
-type Row = (Vec<u8>, Vec<u8>);
 
 #[derive(Default)]
 pub(crate) struct Spill {
@@ -56,31 +56,6 @@ fn subject(message: &Message) -> Option<Stamp> {
     }
 }
 
-/// The rows that hold a spilled transaction's committed writes, where reads find them.
-fn write_rows(stamp: Stamp, part: &Part) -> impl Iterator<Item = Row> {
-    part.writes().map(move |(key, write)| {
-        let row = match write {
-            Write::Add(_) => schema::spilled_add(key, stamp),
-            _ => schema::stamped(schema::SPILLED_WRITES, key.as_str(), stamp),
-        };
-        (row, encode(&(stamp, write)))
-    })
-}
-
-fn all_rows(entry: &Entry) -> impl Iterator<Item = Row> {
-    let stamp = entry.stamp;
-    let row = schema::spilled(entry.is_committed(), stamp);
-    let committed = entry.committed_part().into_iter();
-    let rows = committed.flat_map(move |it| write_rows(stamp, it));
-    rows.chain([(row, encode(entry))])
-}
-
-/// The range that has just a transaction's own row, if it is spilled.
-fn own_row(committed: bool, stamp: Stamp) -> Range<Vec<u8>> {
-    let name = schema::spilled(committed, stamp);
-    name.clone()..schema::just_after(&name)
-}
-
 /// Also says whether it is full, so that there may be more.
 fn next_batch<'a>(entries: impl Iterator<Item = &'a Entry>) -> (Vec<Stamp>, bool) {
     let (mut stamps, mut bytes) = (Vec::new(), 0);
@@ -100,11 +75,9 @@ fn first_to_spill_whole(cx: &Context) -> Epoch {
 
 /// The first batch of the spilled commits in a range, or of the others, and whether it is full.
 fn spilled(cx: &Context, committed: bool, stamps: Range<Stamp>) -> (Vec<Entry>, bool) {
-    let (mut entries, mut bytes, mut is_full) = (Vec::new(), 0, false);
-    let rows = schema::spilled(committed, stamps.start)..schema::spilled(committed, stamps.end);
-    cx.ledger.scan_scratch(&rows, &mut |_, row| {
-        entries.extend(cx.ledger.parse::<Entry>(row));
-        bytes += row.len();
+    let (mut entries, mut is_full) = (Vec::new(), false);
+    rows::scan(&cx.ledger, committed, stamps, |entry, bytes| {
+        entries.push(entry);
         is_full = entries.len() >= BATCH || bytes >= PAGE_BYTES;
         if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
@@ -192,8 +165,12 @@ impl Table {
             return None;
         }
         let mut get = |committed| {
-            let (found, work_bytes) = cx.ledger.first_scratch(&own_row(committed, stamp));
-            self.spill.searched_bytes += work_bytes;
+            let mut found = None;
+            self.spill.searched_bytes +=
+                rows::scan(&cx.ledger, committed, stamp..stamp.next(), |entry, _| {
+                    found = Some(entry);
+                    ControlFlow::Break(())
+                });
             found
         };
         let entry = get(true).or_else(|| get(false))?;

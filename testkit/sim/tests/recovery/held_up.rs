@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Answer, Decision, Digest, Draft, Entry, Header, MemberId, Peer, Query, Reason, Reply, Request,
-    ShardId, Statement, Target, Version, Write,
+    Answer, Decision, Digest, Draft, Entry, Header, MemberId, Peer, Phase, Query, Reason, Reply,
+    Request, ShardId, Statement, Target, Version, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
@@ -196,7 +196,7 @@ fn a_counter_has_an_add_that_commits_after_later_ones_were_spilled_and_added_up(
 #[test]
 fn writes_are_refused_before_held_up_seals_fill_the_disk() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    cast().into_iter().for_each(|replica| world.leave_room(replica, 20 << 20));
+    cast().into_iter().for_each(|replica| world.leave_room(replica, 10 << 20));
     hold_up_seals(&mut world);
     world.run_for(ms(4_000));
     let large = "x".repeat(1 << 20);
@@ -211,6 +211,63 @@ fn writes_are_refused_before_held_up_seals_fill_the_disk() {
     ShardId(1).replicas().for_each(|replica| world.start(replica));
     world.settle();
     save(&mut world, KEY, "saved");
+}
+
+const DOCUMENTS: usize = 40;
+const DOCUMENT_BYTES: usize = 50_000;
+
+fn document(number: usize) -> (String, String) {
+    (format!("rec/r0/g/{number}"), format!("{number:05}").repeat(DOCUMENT_BYTES / 5))
+}
+
+/// Spills one commit of many documents, with small writes among them.
+fn with_spilled_documents(world: &mut World) -> Header {
+    hold_up_seals(world);
+    world.run_for(ms(4_000));
+    let writes = (0..DOCUMENTS).map(document).flat_map(|(key, value)| {
+        [(format!("{key}x").into(), Write::Delete), (key.into(), Write::Put(value.as_str().into()))]
+    });
+    let submission = world.build(AUTHOR, &Draft { writes: writes.collect(), ..Draft::default() });
+    assert_saved(&world.commit(&submission));
+    world.run_until(|world| cast().iter().all(|it| world.health(*it).transactions == 1));
+    submission.header
+}
+
+#[test]
+fn reading_a_spilled_document_loads_no_other_of_its_transaction() {
+    let (mut world, r) = (World::new(Setup { shards: 2, ..Setup::default() }), cast()[1]);
+    with_spilled_documents(&mut world);
+    let (before, (key, value)) = (world.instance(r).store().scanned_bytes(), document(7));
+    assert_eq!(value_at(&mut world, r, &key), Some(value));
+    let bytes = world.instance(r).store().scanned_bytes() - before;
+    assert!((DOCUMENT_BYTES..2 * DOCUMENT_BYTES).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn spilled_documents_are_sealed_after_a_restart_or_the_loss_of_either_kind_of_row() {
+    for lost in [None, Some(b"t"), Some(b"w")] {
+        let (mut world, r) = (World::new(Setup { shards: 2, ..Setup::default() }), cast()[1]);
+        world.corrupt(r);
+        let header = with_spilled_documents(&mut world);
+        match lost {
+            None => world.restart(r),
+            Some(rows) => world.lose_rows(r, rows),
+        }
+        let (key, value) = document(7);
+        assert!(value_at(&mut world, r, &key).is_none_or(|it| it == value));
+        let assert_has_all = |world: &mut World| {
+            world.run_until(|world| world.phase(r) == Some(Phase::Serving));
+            for (key, value) in (0..DOCUMENTS).map(document) {
+                assert!(value_at(world, r, &key) == Some(value), "{key}, without {lost:?}");
+            }
+        };
+        assert_has_all(&mut world);
+        ShardId(1).replicas().for_each(|replica| world.start(replica));
+        let epoch = world.charter().epoch_of(header.ts());
+        world.run_until(|world| world.health(r).applied >= epoch);
+        assert_has_all(&mut world);
+        assert_eq!(world.count(r, Event::FullCopy), 0);
+    }
 }
 
 /// Each rival reaches half of the replicas, which log its part. Both abort, so neither part is spilled.

@@ -5,12 +5,15 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::quality::FixedState;
-use ledgerline_protocol::{Contents, Entry, Item, Key, KeyRange, Scan, Timestamp, Version};
+use ledgerline_protocol::{
+    Contents, Entry, Item, Key, KeyRange, Part, Scan, Timestamp, Version, Write,
+};
 
+use super::rows::write_rows;
 use super::*;
 use crate::io::{Change, Rows};
 use crate::state::map_store::Map;
-use crate::state::schema::Stored;
+use crate::state::schema::{self, Stored};
 use crate::state::{Handle, Ledger, Reach};
 
 /// Some begin as others do.
@@ -34,6 +37,7 @@ fn part(draw: u64) -> Arc<Part> {
             (2..12, true) => (None, add),
             (1, false) => (read, Some(Write::Delete)),
             (2, false) => (None, Some(Write::Put(draw.to_le_bytes().into()))),
+            (3, false) => (None, Some(Write::Put((draw ^ place).to_le_bytes().repeat(40).into()))),
             _ => return None,
         };
         Some(Item::new(key, read, write))
