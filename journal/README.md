@@ -62,6 +62,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [What is left on the voting thread](voter.md). *Gone:* three small changes that gained nothing
 - [How cheap the store can be on RocksDB](store-floor.md)
 - [A full disk, and a store that outgrows its upkeep](full-disk.md)
+- [Spilling each document once](spilling-once.md)
 - [Reading less, and taking turns at a hot record](remembering-records.md). *Gone:* express connections, for [batches](batches.md)
 - [Couriers: built, measured and removed](couriers.md), [and again](couriers-again.md), with a count of writes and of the log's bytes
 - [Shaving the replica's processor time, and how little it gave](replica-cpu.md)
