@@ -473,6 +473,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [497. A service inside another claim's line of several days was paid twice](497-a-line-of-several-days.md)
 - [498. The first `x12 remit` after the upgrade repeated all history](498-first-remittance-after-the-upgrade.md)
 - [499. Two insurers both paid as the primary for Claims that began on different days](499-claims-with-two-first-days.md)
+- [510. A crowd could keep the readers from other members for good](510-crowd-holds-the-readers.md)
 - [534. A member could find others' keys by probing a listing](534-probing-a-listing.md)
 - [535. One member's held seals could keep a disk full](535-held-until-spent.md)
 - [536. `export` denied a group in which the member could read some records](536-export-of-a-shared-group.md)

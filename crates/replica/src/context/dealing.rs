@@ -22,6 +22,9 @@ use crate::state::{Bill, KEY_WORK_BYTES};
 /// What a row from the disk costs at least, in bytes of reading.
 const DISK_WORK_BYTES: usize = 4 << 10;
 
+/// No more than this is held against a member, so one that has read for days does not wait for a crowd to do as much.
+const MOST_HAD_BYTES: usize = 16 << 20;
+
 fn lane_of(length: Length) -> &'static Lane {
     match length {
         Length::Short => &SHORT_LANE,
@@ -35,11 +38,16 @@ struct Queue {
     waiting: VecDeque<(Asker, Errand)>,
     weight: usize,
     shares_out: usize,
-    /// What its errands have cost since it was last empty.
+    /// How much more its errands have cost than those of the busy queue that has had the least. It outlasts them, or
+    /// a crowd with one errand each would always be first.
     had_bytes: usize,
 }
 
 impl Queue {
+    fn is_busy(&self) -> bool {
+        self.shares_out > 0 || !self.waiting.is_empty()
+    }
+
     fn push(&mut self, asker: Asker, errand: Errand) {
         self.weight += errand.weight;
         self.waiting.push_back((asker, errand));
@@ -72,6 +80,15 @@ impl Queue {
         });
         askers
     }
+}
+
+/// Takes from all of a lane's queues what each busy one has had. If none is busy, all is forgotten.
+fn level(queues: &mut [(MemberId, &mut Queue)]) {
+    let busy = queues.iter().filter(|(_, queue)| queue.is_busy());
+    let least = busy.map(|(_, queue)| queue.had_bytes).min().unwrap_or(usize::MAX);
+    queues
+        .iter_mut()
+        .for_each(|(_, queue)| queue.had_bytes = queue.had_bytes.saturating_sub(least));
 }
 
 struct Share {
@@ -169,7 +186,7 @@ impl<S: Store + ?Sized> Context<S> {
         }
         let queue =
             self.readers.queues.get_mut(&(length, payer)).expect("it stays while a share is out");
-        queue.had_bytes += bill.total();
+        queue.had_bytes = MOST_HAD_BYTES.min(queue.had_bytes + bill.total());
         queue.put_back(left);
         self.readers.reports.extend(reports);
         for (asker, errand) in too_large {
@@ -182,10 +199,7 @@ impl<S: Store + ?Sized> Context<S> {
     /// Starts jobs for as many of the waiting errands as may be out.
     pub fn deal_errands(&mut self) {
         let (mut queues, jobs) = (take(&mut self.readers.queues), self.readers.out.len());
-        queues.retain(|name, queue| {
-            self.refuse_unpaid(*name, queue);
-            queue.shares_out > 0 || !queue.waiting.is_empty()
-        });
+        queues.iter_mut().for_each(|(name, queue)| self.refuse_unpaid(*name, queue));
         let waits = queues.iter().filter(|((length, _), _)| *length != Length::Large);
         let waits = waits.filter_map(|((_, payer), queue)| {
             Some((Party::Member(*payer), self.now.since(queue.waiting.front()?.1.sent_at)))
@@ -193,8 +207,12 @@ impl<S: Store + ?Sized> Context<S> {
         self.policy.delays.note_put_off(waits.filter(|(_, waited)| !waited.is_zero()));
         for length in [Length::Large, Length::Long, Length::Short] {
             let lane = queues.range_mut((length, MemberId(0))..=(length, MemberId(u16::MAX)));
-            self.deal(length, lane.map(|((_, payer), queue)| (*payer, queue)).collect());
+            let mut lane = Vec::from_iter(lane.map(|((_, payer), queue)| (*payer, queue)));
+            level(&mut lane);
+            lane.retain(|(_, queue)| !queue.waiting.is_empty());
+            self.deal(length, lane);
         }
+        queues.retain(|_, queue| queue.is_busy() || queue.had_bytes > 0);
         if self.readers.out.len() > jobs {
             self.events.note(Event::ReadAhead);
         }
@@ -257,5 +275,55 @@ impl<S: Store + ?Sized> Context<S> {
             shares
         });
         self.readers.out.push(Out { length, is_capped, ticket });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ledgerline_samples::{TS, charter, mac_keys, replica, verifier};
+
+    use super::*;
+    use crate::context::Words;
+    use crate::state::map_store::Map;
+
+    const CROWD: usize = 102;
+
+    fn ask(cx: &mut Context<Map>, length: Length, member: usize) {
+        let errand = Errand::new(length, 1, move |bill| {
+            bill.add(lane_of(length).job_bytes / 4);
+            Report::Words(Words::default())
+        });
+        assert!(cx.send_errand(MemberId(member as u16), Asker::Read(member), errand).is_ok());
+    }
+
+    /// How often each is served by 1,000 jobs, if it asks again a tick after each answer. The first has a backlog.
+    fn served(length: Length) -> [usize; CROWD] {
+        let mac_keys = Arc::new(mac_keys(replica(0, 0)).following(charter().clone()));
+        let mut cx = Context::new(mac_keys, verifier(), Map::default(), 1);
+        let (mut served, mut jobs) = ([0; CROWD], VecDeque::new());
+        (0..CROWD).chain([0; 100]).for_each(|member| ask(&mut cx, length, member));
+        for tick in 0..1_000 {
+            cx.now = TS + Duration::from_millis(100) * tick;
+            cx.collect_errands();
+            let reads = |asker| if let Asker::Read(member) = asker { Some(member) } else { None };
+            let reports = cx.readers.take_reports(reads);
+            cx.deal_errands();
+            jobs.extend(cx.jobs.take());
+            jobs.pop_front().unwrap().run().unwrap().deliver();
+            for (member, report) in reports {
+                served[member] += usize::from(matches!(report, Report::Words(_)));
+                ask(&mut cx, length, member);
+            }
+        }
+        served
+    }
+
+    #[test]
+    fn a_crowd_with_one_errand_each_keeps_no_member_waiting_for_good() {
+        for served in [Length::Short, Length::Long].map(served) {
+            assert!(served.iter().all(|times| *times >= 10), "{served:?}");
+        }
     }
 }
