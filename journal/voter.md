@@ -11,7 +11,8 @@ for work that could leave it or shrink without a new core. **We found none that 
 This is one [tape](tapes.md) of two shards under attack, played to 24c9d6c7. It was offered 900 a second, stretched
 eightfold, on four cores of a machine whose load was 90 to 210. **Only 54% was saved,** so it has 3,400 parts in an epoch
 and 25 in a tick, which is a third of a shard's share of 60,000. A first recording, at 1,300 a second, saved 44% and
-diverged. We did not find out why. The stages are medians of five replays, and *live* is the recorded replica.
+diverged. **That is a regression, which we have not traced.** At 900 a second 1cb37133 then saved 99.8% on the same cores,
+and 24c9d6c7 again 54%. The calls that were not saved mostly ended as unavailable. The stages are medians of five replays, and *live* is the recorded replica.
 
 | µs for a part | replay | live |
 |---|---|---|
