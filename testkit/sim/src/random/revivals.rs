@@ -72,13 +72,15 @@ impl Run {
         self.dice.pick(&[parent, child])
     }
 
-    /// The witnesses, and the rest. A traitor is among the rest.
+    /// The witnesses, and the rest. A traitor is among the rest. So is a replica that is soon to be replaced, whose log
+    /// would be a fourth that is lost.
     fn draw_witnesses(&mut self, shard: ShardId) -> Option<[[ReplicaId; 3]; 2]> {
         if matches!(self.traitor(shard), Some((_, Traitor::Twins))) {
             return None;
         }
         let mut cast = Vec::from_iter(shard.replicas());
-        cast.sort_by_cached_key(|it| (self.world.is_faulty(*it), self.dice.seed()));
+        let is_unfit = |it| self.world.is_faulty(it) || self.world.has_successor(it);
+        cast.sort_by_cached_key(|it| (is_unfit(*it), self.dice.seed()));
         Some([0, 3].map(|first| std::array::from_fn(|place| cast[first + place])))
     }
 

@@ -120,6 +120,11 @@ impl World {
         !self.is_succeeded_in(replica, self.charter.at(self.now))
     }
 
+    /// Whether a charter that has been proved names another key, however far off its time is.
+    pub(crate) fn has_successor(&self, replica: ReplicaId) -> bool {
+        self.is_succeeded_in(replica, &self.charter)
+    }
+
     fn is_succeeded_in(&self, replica: ReplicaId, charter: &Charter) -> bool {
         let installed = &self.node(replica).installed;
         installed.version() < charter.version()
