@@ -8,7 +8,8 @@ use ledgerline_protocol::{Party, ReplicaId};
 
 use crate::bounds::MESSAGE_CHARGE_BYTES;
 use crate::fault::Fault;
-use crate::frame::{Frame, Inbox, Outbox};
+use crate::frame::{Frame, Inbox};
+use crate::outbox::Outbox;
 use crate::stream::Stream;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,7 +97,7 @@ impl Connection {
     }
 
     pub fn output_bytes(&self) -> usize {
-        self.outbox.waiting().len() + self.staged_bytes
+        self.outbox.len() + self.staged_bytes
     }
 
     /// Writes as much as the socket takes of the outbox and then of `staged`, and keeps the rest. A
@@ -107,14 +108,12 @@ impl Connection {
             return self.outbox.append(staged);
         }
         let written;
-        if self.outbox.waiting().is_empty() {
+        if self.outbox.is_empty() {
             written = self.stream.write(&mut staged);
             self.outbox.append(staged);
         } else {
             self.outbox.append(staged);
-            let mut rest = self.outbox.waiting();
-            written = self.stream.write(&mut rest);
-            self.outbox.consume(self.outbox.waiting().len() - rest.len());
+            written = self.outbox.drain(|piece| self.stream.write(piece));
         }
         match written {
             Ok(()) => {}

@@ -278,9 +278,9 @@ impl Endpoint {
     fn send_when_connected(&mut self, replica: ReplicaId, frame: &Frame<&Message>) {
         self.connect(replica);
         if let Some(link) = self.links.get_mut(&replica)
-            && link.outbox.waiting().len() < CONNECTION_OUTPUT_BYTES
+            && link.outbox.len() < CONNECTION_OUTPUT_BYTES
         {
-            if link.outbox.waiting().is_empty() {
+            if link.outbox.is_empty() {
                 self.dials.want(replica);
             }
             link.outbox.push(frame);

@@ -13,9 +13,6 @@ use crate::tails::KeptTails;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
-/// Enough for a deferred message and the one that it rides with, so that it is allocated once.
-const FIRST_OUTBOX_BYTES: usize = 4_096;
-
 /// `M` is `&Message` for sending, which encodes the same.
 #[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Frame<M = Message> {
@@ -155,38 +152,5 @@ impl Decoder {
         let (frame, fields) = decode_counting(body);
         self.extra_fields.add(fields, body.len());
         frame.map_err(|_| Rejection::Malformed)
-    }
-}
-
-/// Encoded frames on their way out. It holds no memory while it is empty.
-#[derive(Default)]
-pub(crate) struct Outbox {
-    bytes: Vec<u8>,
-    taken: usize,
-}
-
-impl Outbox {
-    pub fn push(&mut self, frame: &Frame<&Message>) {
-        if self.bytes.is_empty() {
-            self.bytes.reserve(FIRST_OUTBOX_BYTES);
-        }
-        frame.append_to(&mut self.bytes);
-    }
-
-    pub fn append(&mut self, frames: &[u8]) {
-        self.bytes.extend_from_slice(frames);
-    }
-
-    pub fn waiting(&self) -> &[u8] {
-        &self.bytes[self.taken..]
-    }
-
-    /// Removes the first `count` waiting bytes.
-    pub fn consume(&mut self, count: usize) {
-        self.taken += count;
-        // Copying only once most is gone keeps the cost linear.
-        if self.taken >= self.waiting().len() {
-            *self = Outbox { bytes: self.waiting().to_vec(), taken: 0 };
-        }
     }
 }

@@ -21,6 +21,7 @@ mod files;
 mod frame;
 mod handshakes;
 mod link;
+mod outbox;
 mod roll;
 mod slots;
 mod socket;

@@ -69,10 +69,10 @@ impl Endpoint {
         if let (Some(version), false, Some(connection)) =
             (self.notice, self.is_client(), self.connections.get_mut(id))
         {
-            let before = connection.outbox.waiting().len();
+            let before = connection.outbox.len();
             connection.outbox.push(&Frame::Message(&Message::from(Reply::CharterVersion(version))));
             let account = self.accounts.of(connection.stage.party());
-            account.output_bytes += connection.outbox.waiting().len() - before;
+            account.output_bytes += connection.outbox.len() - before;
         }
     }
 }

@@ -38,7 +38,7 @@ impl Endpoint {
             match entry.1 {
                 Timer::Accept => self.accept(),
                 Timer::Dial(replica) => {
-                    self.dials.add(replica, !self.links[&replica].outbox.waiting().is_empty());
+                    self.dials.add(replica, !self.links[&replica].outbox.is_empty());
                 }
             }
         }
@@ -147,7 +147,7 @@ impl Endpoint {
         if let Party::Replica(replica) = party {
             let link = self.links.entry(replica).or_default();
             link.dialling &= !dialled;
-            connection.outbox.append(mem::take(&mut link.outbox).waiting());
+            connection.outbox.take_over(mem::take(&mut link.outbox));
             if link.up_since.is_none() {
                 (link.up_since, link.reported_down) = (Some(Instant::now()), false);
                 self.events.push(Event::Up(replica));
@@ -156,7 +156,7 @@ impl Endpoint {
         }
         account.connections.push(id);
         account.input_bytes += held_bytes;
-        account.output_bytes += connection.outbox.waiting().len();
+        account.output_bytes += connection.outbox.len();
         self.accounts.of(None).input_bytes -= held_bytes;
         self.handshakes.end(id);
 
