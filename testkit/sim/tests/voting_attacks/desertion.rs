@@ -52,12 +52,8 @@ fn a_member_earns_no_quota_by_the_commits_that_it_leaves_to_finishers() {
     let mut world = World::new(Setup { shards: 2, members: 20, ..Setup::default() });
     let ([witness, ..], mut number) = (seats(0), 0);
     let mut desert = |world: &mut World, member, count| {
-        let kept_out = |world: &World| {
-            [Event::PartQueued, Event::PartRefused]
-                .map(|it| world.count(witness, it))
-                .iter()
-                .sum::<u64>()
-        };
+        // Refusals do not count, since they are of parts that have waited since the last round.
+        let kept_out = |world: &World| world.count(witness, Event::PartQueued);
         let before = kept_out(world);
         for _ in 0..count {
             number += 1;
