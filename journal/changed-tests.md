@@ -126,3 +126,14 @@ A further independent reading found no fault test of 4ab79b24 with eased limits,
 | `nor_do_two_plans_pay_more_if_the_first_has_changed_its_terms` (179) | Its marker is back, and it accepts a doubt | As strict on money |
 | `accounts/later.rs` | When linking by service was taken out, three of its new cases became expected failures | **Five more were dropped:** another `CLM01`, billing anew by FHIR and by hand, and typed claims with and without a reference |
 | `so_it_is_whatever_the_draw` (64) | From 120 draws, ignored, to the one that fails, always run | The other draws have no floor now |
+
+## After the planes
+
+The whole suite was run once they had all come together. These tests were changed.
+
+| Test | Change | Why |
+|---|---|---|
+| `attack_44_a_crowd_stalls_on_one_transaction_in_three` | The limit of 2 s is on the mean of eight draws of partial stalls, and not on the first alone | The first gave 2.07 s once the dice had shifted. Twelve draws give 0.85 to 2.11 s, and 1.68 on average. At 1cb37133 they give 1.02 to 2.25 s, and 1.75. With the test's planted bug, four give 3.9 to 4.9 s. A single draw may now be over 2 s |
+| `a_member_earns_no_quota_by_the_commits_that_it_leaves_to_finishers` | Counts the parts that are queued, and no longer refusals | It took the refusal of another member's part for one of the deserter's. If one of those were refused now, the test would fail |
+| The random runs' revivals | A replica that is about to be replaced is no witness | In seed 4845 a witness was wiped while it was cut off, so four logs were lost. The revival rightly waited |
+| The expected failures of [64](bugs/64-much-read-record.md) and [137](bugs/137-unknown-in-an-overload.md) | Harder workloads | Each rested on a rare draw. Their pages have the figures |

@@ -60,6 +60,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [46. One flipped bit in the manifest hung every start](46-damaged-manifest.md)
 - [47. Memory grew with the keys, and held-up seals filled the disk](47-memory-and-disk.md)
 - [48. A long chain of charters stalled every replica at each change](48-long-chain.md)
+- [541. A member that never read cost a replica a few times its bound](541-doubling-outbox.md)
 
 ## One party stalls the others
 
