@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_cluster::Plan;
+use ledgerline_harbor::{Coverage, Record};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -116,6 +117,13 @@ impl Desk {
         let writes = ["create", claim, record, "create", &status, "stage=submitted"];
         let output = self.command("txn --as m7").args(writes).output().unwrap();
         output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into())
+    }
+
+    /// Leaves what an earlier release did when it ended a plan that it did not find.
+    pub fn end_unknown_plan(&self, plan: &str, insurer: &str) {
+        let ended = Coverage { active: false, details: Vec::new() };
+        fs::write(self.folder.path().join("ended"), &*ended.to_value()).unwrap();
+        self.said(&format!("put {plan} --file ended --as {insurer}"));
     }
 
     /// The result of each claim in a file, of `x12` or `fhir`. What is refused as a whole has none.

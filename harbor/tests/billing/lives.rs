@@ -271,7 +271,7 @@ impl Trial {
 
     /// One that makes terms, a claim or a bare transfer.
     async fn begin(&mut self) -> Step {
-        let (lines, Trial { clients, model, dice, .. }) = (self.lines(), self);
+        let (lines, Trial { desk, clients, model, dice }) = (self.lines(), self);
         let [patient, payer, provider] = [0..3, 0..2, 2..4].map(|it| dice.random_range(it));
         let (region, patient) = (format!("r{}", patient % 2), format!("p{patient}"));
         let (payer, provider) = (MEMBERS[payer].to_owned(), MEMBERS[provider].to_owned());
@@ -304,7 +304,9 @@ impl Trial {
             3 | 4 => {
                 let [remaining, percent] = [15_000, 50].map(|it| dice.random_range(0..it));
                 let (plan, active) = (model.plan(&id.coverage()), dice.random_bool(0.8));
-                plan.is_active = Some(active);
+                if plan.is_active.replace(active).is_none() && !active {
+                    desk.end_unknown_plan(id.coverage().coverage_key().as_str(), &id.payer);
+                }
                 let from = [DAY, EVE][remaining as usize % 2];
                 let days = Days { from: from.parse().ok(), ..days };
                 plan.latest = active

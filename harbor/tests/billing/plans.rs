@@ -16,6 +16,20 @@ fn end_the_plan(desk: &Desk) {
 }
 
 #[test]
+fn a_plan_that_is_misnamed_is_not_ended_and_a_last_day_is_never_dropped() {
+    let desk = Desk::open();
+    desk.refuses("claim enrol r0 W1010 --lapsed", "no such coverage");
+    desk.refuses("claim enrol r0 W1010 --lapsed --until 2020-12-31", "no such coverage");
+    assert!(!desk.run("get coverage/r0/W1010/m0").status.success());
+    desk.end_unknown_plan("coverage/r0/W1010/m0", "m0");
+    desk.refuses("claim enrol r0 W1010 --lapsed --until 2020-12-31", "no such coverage");
+    desk.said("put deductible/r0/W1001/m0 spoilt");
+    desk.refuses(END_IN_2020, "no such coverage");
+    desk.said("claim enrol r0 W1001");
+    desk.said(END_IN_2020);
+}
+
+#[test]
 fn lapsed_a_claim_that_is_written_after_the_plan_has_ended_is_not_paid() {
     let desk = Desk::open();
     end_the_plan(&desk);

@@ -22,7 +22,7 @@ pub struct Enrol {
     /// It is not used if the plan ends. An enrolment that is given again, with its days, keeps what has been met of it.
     pub deductible: Deductible,
     /// Unless they are stated, an enrolment has no end, and starts now if there has been another.
-    /// An ending may have an `until`, which is the plan's last day.
+    /// An ending may have an `until`, which is the plan's last day. It is refused if there is no such plan.
     #[borsh(serialize_with = "super::operation::if_stated::<2, _>")]
     pub days: Days,
     /// Its place among the patient's plans, from 1. Unless it is stated, each claim says.
@@ -152,6 +152,10 @@ impl Operation for Enrol {
         };
         let calendar = if plan.has_terms() { plan.calendar() } else { Calendar::default() };
         let before = transaction.get(id.coverage_key()).await?;
+        // To end a misnamed plan would leave the true one paying. And only a period can keep a last day.
+        if plan.periods.is_empty() && (before.is_none() || self.days.until.is_some()) {
+            return Err(Error::Missing(Coverage::NAME));
+        }
         let value = Cover { coverage: self.coverage.clone(), calendar }.to_value();
         let aliases = Vec::from_iter(
             id.aliases(vault).iter().filter(|it| *it != id).map(CoverageId::coverage_key),

@@ -472,10 +472,24 @@ fn nothing_is_filed_against_a_claim_whose_key_is_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_plan_that_a_made_up_key_hides_is_not_ended_until_the_true_one_is_back() {
+    let desk = without_keyrings(Desk::open());
+    make_up_keys(&desk).await;
+    let end = "claim enrol r0 W1001 --lapsed --until 2020-12-31";
+    desk.refuses(end, "no such coverage");
+    desk.refuses("claim enrol r0 W1001 --lapsed", "no such coverage");
+    desk.said("keys rotate --old-key cluster/keys/m0.old");
+    desk.said(end);
+    let submit = "claim submit claim/r0/W1001/m7/m0/1 --as m7 --line 73721=1,1";
+    desk.refuses(&format!("{submit},2021-01-01"), "lapsed");
+    desk.said(&format!("{submit},2020-12-31"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_ending_under_a_made_up_key_still_counts_once_the_true_one_is_back() {
     let desk = without_keyrings(Desk::open());
     make_up_keys(&desk).await;
-    desk.said("claim enrol r0 W1001 --lapsed");
+    desk.end_unknown_plan("coverage/r0/W1001/m0", "m0");
     desk.said("keys rotate --old-key cluster/keys/m0.old");
     // A line with today's date would still be covered.
     let undated = "procedures=73721 units=1000 charges=100 offer=1 replaces=none revision=0";

@@ -96,7 +96,7 @@ async fn a_hospital_recovers_a_later_claim_but_no_erased_one_and_needs_no_lost_g
 async fn a_plan_that_ended_under_only_one_key_of_pseudonyms_pays_nothing() {
     let old = without_keyrings(Desk::open());
     make_up_keys(&old).await;
-    old.said("claim enrol r0 W1001 --lapsed");
+    old.end_unknown_plan("coverage/r0/W1001/m0", "m0");
     old.said("keys rotate --old-key cluster/keys/m0.old");
     let new = load(&old, export(&old)).await;
     new.said("claim upgrade --as m7 --skip-locked");
