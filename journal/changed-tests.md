@@ -137,3 +137,53 @@ The whole suite was run once they had all come together. These tests were change
 | `a_member_earns_no_quota_by_the_commits_that_it_leaves_to_finishers` | Counts the parts that are queued, and no longer refusals | It took the refusal of another member's part for one of the deserter's. If one of those were refused now, the test would fail |
 | The random runs' revivals | A replica that is about to be replaced is no witness | In seed 4845 a witness was wiped while it was cut off, so four logs were lost. The revival rightly waited |
 | The expected failures of [64](bugs/64-much-read-record.md) and [137](bugs/137-unknown-in-an-overload.md) | Harder workloads | Each rested on a rare draw. Their pages have the figures |
+
+## The changes since 1cb37133
+
+An independent check read the difference of the tests, of the modules of tests and of the planted bugs. It ran what it restored, and no planted bug.
+It did not judge the three tests of delays that moved to level 3, or `one_member_cannot_have_the_jobs_of_others_capped`.
+
+### Eased
+
+| test | change | verdict |
+|---|---|---|
+| The two tests of `tight_quotas.rs` | They moved from level 1 to level 3 | **Eased, and restored.** Both run at level 1 too, and pass with the old limits |
+| `nor_if_their_parts_are_large_in_one_shard_...` | It is new, and allowed no late failure. After it had one, it allowed 15 | **Eased after failing, and restored.** It allows none again, and now passes. Other seeds are the expected failure of [bug 566](bugs/566-shed-after-a-surge.md) |
+| `a_part_takes_few_allocations` | Work left the step for jobs. The step kept its 13, and jobs got 8 | **Eased, and partly restored.** They make 10.7 and 4.8, and may now make 12 and 6. The sum is not comparable with 13, since the scrub's pages were not counted |
+| `a_route_that_has_grown_much_longer_...` | Removed with the old gate | **Eased, and partly restored** in `limit/tests.rs`. Without reports it allows 70 s, where it allowed 30 s ([bug 520](bugs/520-no-reports-below-level-3.md)) |
+| `attack_44_a_crowd_stalls_...` | After its draw gave 2.07 s, the limit of 2 s moved to the mean of eight | **Eased after failing,** though some draws failed at 1cb37133 too. The limit on each draw is back as the expected failure of [bug 567](bugs/567-partial-stalls.md) |
+| The random simulator's operator | After [527's fix](bugs/527-mark-beside-sound-replicas.md) seed 987 was never revived. It now forces a start that waits for a traitor | **Eased on liveness, and not restored:** one liar can now make `--force` necessary. It forces only once the checks have passed, and the checks of the outcome are the same. But it knows who the traitor is, and a real operator does not |
+| `a_seat_that_has_been_revived_...` | One of its three marks is forced | **Eased** in the same way. It still demands that the checks find nothing |
+| `a_commit_says_how_long_it_waited_for_each_shard`, `a_commit_says_if_an_outage_or_a_rival_held_it_up_...`, `a_shard_is_timed_by_its_fourth_ack_...` | Removed with `waits` and `held_up` | **Eased, and not restored.** A whole commit's time now counts for each of its shards, even if it waited for a rival or another shard. That cuts their windows beyond 700 ms, or without reports from 150 ms over the quickest trip. No test now demands that a commit which one shard holds up spares the other's window |
+| `a_shard_that_answers_nothing_...`, `a_few_calls_are_sent_past_the_limit_...` | The first lost its last assertion, and the second is removed | **Eased, and not restored.** The behaviour went too: reads that fail no longer cut the window to 1, and no call passes the limit to escape being shed |
+| Schemathesis | `/v1/feed` has a run of its own, with the same checks, seed and examples | **Slightly eased, and not restored.** The feed now meets a ledger to which the other routes have written nothing. The new `/v1/table` gets 10 fuzzed examples, and the rest get 100 |
+| Every test of real processes | Replicas are told that they have 1,024 MiB | The limits are the same, but **no test bounds a replica's memory under the default,** which now gives it more room |
+| `once_large_requests_have_had_half_of_the_time_...` | It names a replica without readers, and has a twin with them | As strict without readers. **Narrower with them:** the twin covers reads that are large, and not those that are only slow |
+
+### As strict, or stricter
+
+| test | change | verdict |
+|---|---|---|
+| `lost_replicas_that_still_run_make_no_quorum_...` | Its marks are forced | As strict. It is about safety, and a forced start has fewer checks to hide behind |
+| `a_request_that_waits_for_its_rows_...` | No part is held before its key is checked, so it now demands no vote and no reader | As strict |
+| The models of the key table, the row cache and the order of keys | Split or moved with their code | As strict: the same steps or more, and the same bounds. The slots' bound is tighter |
+| The storage tests of `fetch`, of background reads and of peers' pages | They follow the code to snapshots and planes | As strict. The census now asks `lacks`, and so no longer covers `fetch` |
+| `nothing_more_is_read_until_all_answers_...` | 12 real answers of 13, for 20 empty batches of 21 | As strict. The other two tests of the pipeline are unchanged but for their lanes |
+| The two tests of `load.rs` | Removed with the reader of `/proc/stat` | Nothing to restore. The new rule has two |
+| The scheduler's three | Their numbers follow a shift that is half as long | As strict. The longest shift may be 52 ms, where it was 70 |
+| The gate's other three, `late_answers_that_come_all_at_once_...`, `a_later_round_is_not_taken_for_load`, `a_liar_cannot_make_its_shard_seem_slow` | Removed | Each has a counterpart in `limit/tests.rs` or `reports.rs`. That of the last allows a liar a tenth of the rate |
+| `busy_counters.rs` | It asks the world whether a payment waited | As strict: the same counts |
+| `limit/crowds.rs`, and bug 394's test | Four expected failures must now pass | Stricter. But the crowds' shard now reports, so they say nothing of levels 1 and 2 |
+| `billing::costs`, `a_snapshot_outlives_an_epoch_...`, and the lists of routes | Fewer reads, a second case, and one more route | Stricter |
+| The expected failures of bugs 64 and 137 | They had stopped failing when the dice shifted, and now have heavier loads | As strict, since the tests that must pass are unchanged. A fix must now do more to remove the marker |
+| `for_a_second_after_a_loss_...` | Its last window is 20, where it was 32 | As strict. It is exact, and follows a new rule of slower growth after a cut |
+| `writes_are_refused_before_held_up_seals_fill_the_disk` | It leaves 10 MiB, where it left 20, since a document is now spilled once | As strict: the same writes must meet the refusal on half the room |
+| The random runs' witnesses | After seed 4845 failed, none is about to be replaced | As strict within the faults allowed, since that seed lost four logs |
+| `a_member_earns_no_quota_...` | It counts queued parts, and no refusals | As strict: the counts that it demands are the same |
+| The planted rows | They follow their code, and two name new tests | As strict, by reading. Their authors did not run those of the old row in the cache and of the retired root, or the two new ones of a revival's check |
+| Three of Harbor's that ended a plan which was not there | They first write what an earlier release left, since [that is now refused](bugs/565-ending-an-unknown-plan.md) | The assertions are the same. This check made the change itself |
+
+**Can [528's fix](bugs/528-backups-cover-for-a-witness.md) stall a catch-up?** Not within the promises, by reading. A replica that is not stale now waits until a peer
+that has the epoch has started. No such start waits for it: only a stale replica waits for a copy before it starts, a stale one is exempt from the rule, and a
+hand-over needs no copy. The wait is endless only if every peer that has the epoch is unable to start, as when just four replicas run. That shard has
+[stopped anyway](bugs/158-one-of-four-restarts.md). No script aims at this wait.

@@ -485,3 +485,6 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [529. A revival's check passed on three lists, while better ones were 2 s away](529-slow-lists-left-out.md)
 - [530. A liar in another shard could hold up even a forced revival for ever](530-endless-list.md)
 - [531. A revival's check read all that every other shard had spilled during the outage](531-check-reads-the-spill.md)
+- [565. Ending a plan that was not found said "saved", and dropped its last day](565-ending-an-unknown-plan.md)
+- [566. Beside hostile members' uneven parts, a call can still be shed two seconds after a surge](566-shed-after-a-surge.md) (**open**)
+- [567. A crowd's partial stalls can hold a writer up for over a fifth of the time](567-partial-stalls.md) (**open**)

@@ -15,8 +15,8 @@ use rig::Rig;
 /// The most allocations that each stage may make for a part, with its share of reads, ticks and seals.
 const BUDGETS: [(Stage, f64); 5] = [
     (Stage::Decode, 16.0),
-    (Stage::Step, 13.0),
-    (Stage::Jobs, 8.0),
+    (Stage::Step, 12.0),
+    (Stage::Jobs, 6.0),
     (Stage::Log, 1.0),
     (Stage::Sign, 8.0),
 ];

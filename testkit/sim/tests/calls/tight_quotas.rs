@@ -19,21 +19,19 @@ const HONEST: u16 = 12;
 const KEYS: usize = 200;
 
 /// Two shards have all the work, and a silent liar each. They could save about 360 calls a second.
-fn busy_shards(hostile: u16) -> Calls {
+fn busy_shards(setup: Setup, hostile: u16) -> Calls {
     let job = Duration::from_micros(600);
     let hardware = Hardware { job, sync: ms(10), charges_for_work: true, ..Hardware::default() };
     let members = HONEST + hostile;
-    let mut world = World::new(Setup {
-        shards: 16,
-        members,
-        hardware,
-        level: Level::THIRD,
-        ..Setup::default()
-    });
+    let mut world = World::new(Setup { shards: 16, members, hardware, ..setup });
     world.set_weather(Weather { latency: ms(1), jitter: ms(1), ..Weather::default() });
     (0..2).for_each(|shard| world.lie(replica(shard, 5), LiarKind::Silent));
     (2..16).map(ShardId).flat_map(ShardId::replicas).for_each(|idle| world.crash(idle));
     Calls::new(world)
+}
+
+fn reporting() -> Setup {
+    Setup { level: Level::THIRD, ..Setup::default() }
 }
 
 /// It has so many `keys` in each of the two shards.
@@ -51,8 +49,8 @@ fn desert(world: &mut World, member: MemberId, keys: [usize; 2]) {
 
 /// Offers 600 calls a second from 1 s to 4 s, and otherwise 150. Returns how many a second were saved in the surge, and
 /// how many failed in the last second.
-fn surge(hostile: u16, junk: [usize; 2]) -> (usize, usize) {
-    let mut calls = busy_shards(hostile);
+fn surge(setup: Setup, hostile: u16, junk: [usize; 2]) -> (usize, usize) {
+    let mut calls = busy_shards(setup, hostile);
     let began = calls.world.now();
     for time in 0..7_000 {
         if calls.random.random_ratio(if (1_000..4_000).contains(&time) { 600 } else { 150 }, 1_000)
@@ -85,19 +83,38 @@ fn surge(hostile: u16, junk: [usize; 2]) -> (usize, usize) {
 
 #[test]
 fn a_shard_whose_members_are_over_their_quotas_does_not_collapse() {
-    assert!(matches!(surge(0, [0; 2]), (270.., 0)));
+    assert!(matches!(surge(reporting(), 0, [0; 2]), (270.., 0)));
 }
 
 #[test]
 fn nor_does_it_while_hostile_members_keep_their_backlogs_full() {
-    assert!(matches!(surge(3, [KEYS; 2]), (170.., 0)));
+    assert!(matches!(surge(reporting(), 3, [KEYS; 2]), (170.., 0)));
+}
+
+#[test]
+fn it_does_not_collapse_at_a_level_that_has_no_reports() {
+    assert!(matches!(surge(Setup::default(), 0, [0; 2]), (270.., 0)));
+}
+
+#[test]
+fn nor_does_it_there_beside_hostile_members() {
+    assert!(matches!(surge(Setup::default(), 3, [KEYS; 2]), (170.., 0)));
 }
 
 /// The other shard admits them all, and its finishers take half of its time. That leaves about as much as is offered
-/// after the surge, so a tenth may be shed.
+/// after the surge.
 #[test]
 fn nor_if_their_parts_are_large_in_one_shard_and_small_in_the_other() {
     for junk in [[KEYS, 1], [1, KEYS]] {
-        assert!(matches!(surge(3, junk), (170.., ..=15)));
+        assert!(matches!(surge(reporting(), 3, junk), (170.., 0)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 566:")]
+fn nor_does_it_then_with_other_seeds() {
+    for (seed, junk) in (1..32).flat_map(|seed| [(seed, [KEYS, 1]), (seed, [1, KEYS])]) {
+        let (_, failed) = surge(Setup { seed, ..reporting() }, 3, junk);
+        assert_eq!(failed, 0, "bug 566: it has not recovered, with seed {seed}");
     }
 }

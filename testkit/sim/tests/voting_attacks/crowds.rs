@@ -643,6 +643,15 @@ fn attack_44_a_crowd_stalls_on_one_transaction_in_three() {
 }
 
 #[test]
+#[should_panic(expected = "bug 567:")]
+fn partial_stalls_hold_the_victim_up_for_under_a_fifth_of_the_time_in_every_draw() {
+    for seed in 0..64 {
+        let held_up = held_up_by_stalls(Misbehaviour::Partial, seed);
+        assert!(held_up < ms(2_000), "bug 567: {held_up:?} with seed {seed}");
+    }
+}
+
+#[test]
 fn attack_45_a_stuck_key_spreads_to_the_keys_of_those_who_wait_for_it() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
     // No one can finish these.

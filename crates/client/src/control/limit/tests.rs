@@ -245,6 +245,14 @@ fn for_a_second_after_a_loss_a_much_shorter_trip_counts_as_a_queue_that_no_repli
 }
 
 #[test]
+fn without_reports_a_route_that_has_grown_much_longer_is_not_taken_for_a_queue_for_ever() {
+    let mut bench = Bench { reported: None, ..Bench::new() };
+    window_after(&mut bench, Trip::Commit, 0, &SAVED);
+    let mut windows = (0..200).map(|_| window_after(&mut bench, Trip::Commit, 350, &SAVED));
+    assert!(windows.any(|window| window > 2_000));
+}
+
+#[test]
 fn quick_reads_do_not_hide_a_queue_of_commits() {
     let mut bench = Bench::new();
     let full = window_after(&mut bench, Trip::Commit, 900, &SAVED);
