@@ -480,6 +480,8 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [536. `export` denied a group in which the member could read some records](536-export-of-a-shared-group.md)
 - [537. A listing's time and cost show whether another member has a record](537-cost-of-a-listing.md) (open)
 - [550. Late messages caused more messages, until nothing was saved](550-lateness-feeds-itself.md)
+- [551. Clients outran a slow replica that the quorum needed](551-clients-outran-the-quorum.md)
+- [552. One part that was fetched late held up a shard's seals for 11 s](552-held-after-the-close.md)
 - [527. A mark for a revival let one liar undo a saved transaction in a shard that had lost one disk](527-mark-beside-sound-replicas.md)
 - [528. Two restored backups covered for a witness that had been rolled back](528-backups-cover-for-a-witness.md)
 - [529. A revival's check passed on three lists, while better ones were 2 s away](529-slow-lists-left-out.md)

@@ -80,6 +80,9 @@ impl Finishers {
             let is_queued = |waiter| table.get(waiter).is_some_and(|it| it.lock == Lock::Queued);
             if table.waiters_of(stamp).any(is_queued) {
                 table.hasten(cx, stamp, true);
+            } else if cx.epoch_of(stamp) <= cx.closed() {
+                // It came too late to be hastened with the rest of its epoch, and the seal is waiting.
+                table.hasten(cx, stamp, false);
             }
         } else if std::mem::take(&mut pending.awaits_verdict) {
             // Its author has the verdict no sooner than we, and needs a moment to pass it on.

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_client::Error;
-use ledgerline_protocol::Level;
-use ledgerline_sim::{Hardware, Setup, Weather, World, ms, replica};
+use ledgerline_commit::Done;
+use ledgerline_protocol::{Draft, Level, MemberId, Message, Peer, Write};
+use ledgerline_sim::{Fate, Hardware, Setup, Weather, World, ms, replica};
 use rand::RngExt;
 
 use crate::calling::Calls;
@@ -72,4 +73,27 @@ fn clients_keep_to_the_pace_of_a_slow_replica_that_a_silent_liar_leaves_them_to(
 #[test]
 fn so_they_do_if_the_liar_votes_by_spells() {
     surge(LiarKind::Mixed, [2, 2, 2, 4, 6, 2]);
+}
+
+/// The slow replica has the verdict, but gets the part only after the epoch has closed, and never hears from the author.
+/// Its backlog has stretched its round trips, and with them the time for which it leaves an idle part alone.
+#[test]
+fn a_part_that_is_fetched_after_its_epoch_has_closed_is_finished_at_once() {
+    let (mut world, slow) = (World::new(Setup { shards: 2, ..Setup::default() }), replica(0, 3));
+    world.rule(move |packet| match (&packet.message, packet.peer()) {
+        (Message::Request(_), _) if packet.is_to(slow) => Fate::Drop,
+        (_, Some(Peer::Echo(_))) if packet.is_to(slow) => Fate::Delay(ms(600)),
+        _ => Fate::Pass,
+    });
+    world.run_for(ms(3_000));
+    world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
+    let parts = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Part { .. })));
+    let writes = [0, 1].map(|shard| (format!("rec/r{shard}/g/x").into(), Write::Put("new".into())));
+    let write = world.build(MemberId(6), &Draft { writes: writes.into(), ..Draft::default() });
+    assert!(matches!(world.commit(&write), Done::Committed { .. }));
+    world.run_for(ms(4_000));
+    world.lift(parts);
+    world.run_until(|world| world.health(slow).undecided == 1);
+    world.run_for(ms(2_500));
+    assert_eq!(world.health(slow).undecided, 0, "bug 552: it holds up the seal");
 }
