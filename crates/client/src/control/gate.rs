@@ -98,7 +98,7 @@ impl Times {
     /// A queue that is growing will go on doing so. But one slow trip may have been a stall.
     fn expected(&self, now: Timestamp) -> Duration {
         let [before, last] = self.recent(now);
-        last + last.saturating_sub(before).min(last / 4)
+        last + last.saturating_sub(before).min(before / 4)
     }
 
     /// The queue that they show beyond any that `is_reported`. One that is slow by itself waited for a silent replica.

@@ -364,6 +364,21 @@ fn a_commit_is_sent_only_with_as_much_time_as_the_last_answer_took() {
 }
 
 #[test]
+fn a_queue_is_expected_to_go_on_growing_but_a_stall_is_not() {
+    for (trips, is_sent) in [([1_800, 2_400], false), ([10, 2_400], true)] {
+        let mut bench = Bench::new();
+        for took in trips {
+            bench.call(&[0]);
+            bench.pass(took);
+            bench.answer();
+        }
+        let decide_by = bench.now + ms(2_700);
+        let call = bench.call_with(&[0], |it| it.decide_by = decide_by);
+        assert_eq!(bench.is_sent(call), is_sent, "after {trips:?}");
+    }
+}
+
+#[test]
 fn while_calls_are_shed_a_commit_needs_twice_the_time_that_was_kept_for_it() {
     for (is_shedding, sending_ms, is_sent) in
         [(false, 10, true), (true, 1_400, false), (true, 1_600, true)]
