@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use ledgerline_client::{Asked, Charter, Client, IDEMPOTENCY_TABLE, Key, Options, Transaction};
 use ledgerline_harbor::{
-    Adjudicate, ClaimId, ContractId, Coordinate, Correct, Coverage, Deductible, Enrol, FeeSchedule,
-    HOSPITAL, Line, Offer, Operation, Refund, Reverse, Submit, Void,
+    Accept, Adjudicate, ClaimId, ContractId, Coordinate, Correct, Coverage, Deductible, Enrol,
+    FeeSchedule, HOSPITAL, Line, Offer, Operation, Refund, Reverse, Submit, Void,
 };
 
 use crate::common::{PATIENCE, TestCluster};
-use crate::exchange::{Exchange, PROCEDURE, adjudicate, harbor_plan, pay};
+use crate::exchange::{Exchange, PROCEDURE, adjudicate, harbor_plan, pay, save};
 
 /// Each operation has a client of its own, which has dealt with the same members before, but not with this patient.
 ///
@@ -148,4 +148,30 @@ async fn an_insurers_first_offers_share_their_round_trips() {
     assert!(saved.attempts > 1 && offers.len() >= 30);
     let asked = insurer.meter().take();
     assert!(asked.round_trips < offers.len(), "{asked:?}");
+}
+
+/// A day's short codes share a key of `service`, so each of these rulings is compared with all those before it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ruling_reads_its_patients_other_claims_together() {
+    const CLAIMS: u64 = 16;
+    let cluster = TestCluster::start(&harbor_plan(1, 8));
+    let exchange = Exchange::open(&cluster).await;
+    let (insurer, hospital) = (&exchange.insurer, &exchange.hospital);
+    let claim = |id| exchange.claim("r0", "ada", id);
+    let schedule = FeeSchedule { fees: (1..=CLAIMS).map(|it| (it.to_string(), 100)).collect() };
+    let contract = claim(1).contract();
+    save(insurer, Offer { contract: contract.clone(), schedule, days: Default::default() })
+        .await
+        .unwrap();
+    save(hospital, Accept { contract, offer: None }).await.unwrap();
+    exchange.cover(&claim(1).coverage(), true, 0).await;
+    for id in 1..=CLAIMS {
+        let bill = Submit::new(claim(id), vec![Line::new(id.to_string(), 100)]);
+        save(hospital, Submit { reference: Some(id.to_string()), ..bill }).await.unwrap();
+        insurer.meter().take();
+        save(insurer, Adjudicate::new(claim(id))).await.unwrap();
+    }
+    let asked = insurer.meter().take();
+    let others = CLAIMS as usize - 1;
+    assert!(asked.reads >= others && asked.round_trips < others, "{asked:?}");
 }

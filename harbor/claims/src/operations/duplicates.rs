@@ -35,6 +35,9 @@ const NAME_BYTES: usize = 4;
 /// The most keys that a ruling leaves. They are all in the patient's shard, with its other records.
 const KEYS: usize = limits::PART_KEYS - 200;
 
+/// The most other claims that a ruling reads at once. Each is three keys, and it may need only the first.
+const AT_ONCE: usize = 16;
+
 /// A line, as far as it tells whether another of its patient and hospital is a duplicate.
 struct Service<'a> {
     care: Care<'a>,
@@ -227,14 +230,21 @@ impl Duplicates {
         let replaced = lineage.iter().filter_map(|it| it.record.replaces);
         let mut gone = BTreeSet::from_iter(replaced.chain([id.id]));
         let mut seen = BTreeSet::from_iter(gone.iter().map(|it| id.numbered(*it).claim_key()));
-        for its_id in others.into_iter().filter(|it| seen.insert(it.claim_key())) {
-            let Some((other, response)) = Box::pin(Other::standing(transaction, &its_id)).await?
+        others.retain(|it| seen.insert(it.claim_key()));
+        for (place, its_id) in others.iter().enumerate() {
+            if place % AT_ONCE == 0 {
+                // So that they share their round trips.
+                let next = others[place..].iter().take(AT_ONCE);
+                let keys = next.flat_map(|it| [it.claim_key(), it.response_key(), it.void_key()]);
+                transaction.get_many(keys).await?;
+            }
+            let Some((other, response)) = Box::pin(Other::standing(transaction, its_id)).await?
             else {
                 gone.extend((its_id.patient == id.patient).then_some(its_id.id));
                 continue;
             };
             let are_parts = are_of_two_kinds([claim, &other.claim]);
-            let number = its_id.revealed(transaction.vault()).await?.id;
+            let number = its_id.clone().revealed(transaction.vault()).await?.id;
             let is_repeated = |(_, own): &mut (usize, Service)| {
                 !(are_parts && has_two_parts(own.care.procedure))
                     && approved(&other.claim, &response.lines).any(|at| other.bills(at, own))
