@@ -109,6 +109,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [How fast the whole is, after the work on costs](speed-of-the-whole.md)
 - [The scan in each ruling](the-scan-in-each-ruling.md)
 - [What a transaction need not ask, send or write](needless-work.md)
+- [Which calls run twice, and which are never saved](second-attempts.md)
 - [Optimising the programs as a whole](build-settings.md)
 - [Tapes: one replica's input, replayed](tapes.md), with a study of a272ed92 and a profile by stage
 
