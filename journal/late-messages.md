@@ -58,7 +58,8 @@ We kept the window that waits, and not the one that drops. They do equally well 
 calls in flight needs a thousand finishers at once, and a window that doubles in each round trip serves those.
 
 A part that waits for a key now tells a finisher so at once. Otherwise hostile parts could fill the windows with inquiries
-that an honest replica cannot yet answer.
+that an honest replica cannot yet answer. That left out parts that a replica abstains on, which was
+[bug 521](bugs/521-decoys-fill-the-inquiries.md). Now every inquiry of a finisher gets some reply at once.
 
 ## What failed
 

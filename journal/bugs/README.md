@@ -476,6 +476,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [499. Two insurers both paid as the primary for Claims that began on different days](499-claims-with-two-first-days.md)
 - [510. A crowd could keep the readers from other members for good](510-crowd-holds-the-readers.md)
 - [511. For a second after a partition, calls with a short timeout were refused as overloaded](511-refused-after-a-partition.md) (**open** in part)
+- [521. Hostile members could fill a finisher's window on inquiries](521-decoys-fill-the-inquiries.md)
 - [534. A member could find others' keys by probing a listing](534-probing-a-listing.md)
 - [535. One member's held seals could keep a disk full](535-held-until-spent.md)
 - [536. `export` denied a group in which the member could read some records](536-export-of-a-shared-group.md)

@@ -165,7 +165,7 @@ pub enum Reply {
         id: TransactionId,
     },
     /// The transaction `id` is waiting for, or was refused because of, an undecided one, which is not
-    /// named. Or else it is waiting for the end of a pause.
+    /// named. Or else it is waiting for the end of a pause, or a finisher has asked and there is no answer yet.
     Blocked {
         id: TransactionId,
     },

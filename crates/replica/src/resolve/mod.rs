@@ -21,6 +21,7 @@ use crate::admit::{Ending, Waiting};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::finality::Decided;
+use crate::safety::rounds::Claim;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Lock;
 use crate::table::{Entry, Handle, Pending, Stage, Table};
@@ -104,16 +105,27 @@ fn answer(cx: &mut Context, table: &mut Table, handle: Handle, to: Address) {
     let is_new = table.ask(cx, handle, to);
     let entry = &table[handle];
     send_outcome(cx, entry, to);
-    // Who is asking may decide whether a part may go on waiting. How often does not.
-    let is_waiting = entry.pending.is_held_back || entry.lock == Lock::Queued;
-    if is_waiting && matches!(to, Address::Replica(_)) {
-        // Or parts that wait could fill the finisher's window on its inquiries.
+    let Address::Replica(_) = to else { return };
+    // A finisher always hears something at once. Or an author could fill its window on inquiries with parts that get
+    // no answer, and their time would pass for that of a verdict.
+    if !has_answer(entry) {
         cx.effects.reply(to, Reply::Blocked { id: entry.stamp.id });
-        table.to_vote.extend(is_new.then_some(entry.stamp));
     }
-    if is_new && matches!(to, Address::Replica(_)) && table[handle].is_held() {
+    // Who is asking may decide whether a part may go on waiting. How often does not.
+    if is_new && (entry.pending.is_held_back || entry.lock == Lock::Queued) {
+        table.to_vote.insert(entry.stamp);
+    }
+    if is_new && table[handle].is_held() {
         finisher::hasten_if_left_to_us(cx, table, handle);
     }
+}
+
+/// Whether an inquiry gets the outcome, the verdict, our ack, or word that we lack the part.
+fn has_answer(entry: &Entry) -> bool {
+    entry.outcome().is_some()
+        || entry.verdict_says().is_some()
+        || matches!(entry.talk.said(), Some(Claim::Ack(_)))
+        || lacks_part(entry)
 }
 
 fn send_outcome(cx: &mut Context, entry: &Entry, to: Address) {

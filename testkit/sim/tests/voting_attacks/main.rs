@@ -11,6 +11,7 @@ mod distant_calls;
 mod false_bills;
 mod hostile_payers;
 mod hot_keys;
+mod inquiries;
 mod longest_stalls;
 mod missing_parts;
 mod much_read;
