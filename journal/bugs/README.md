@@ -199,7 +199,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [169. A member on a narrow link could not save a large value, or many at once](169-narrow-uplink.md) (**open**)
 - [170. A member on a narrow link could not read a large value](170-narrow-downlink.md) (**open**)
 - [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md)
-- [520. Below level 3, a new delay passes for a queue](520-no-reports-below-level-3.md) (**open**)
+- [520. Below level 3, a new delay passes for a queue at first](520-no-reports-below-level-3.md) (**open**)
 - [172. Python's calls to a healthy shard queued behind those to a shard that was down](172-one-queue-for-all-shards.md)
 - [173. Just after every replica restarts, or at a split, calls can be shed or end as unknown](173-shed-after-a-restart.md)
 - [174. A client whose clock had gained while it was idle got an unknown outcome](174-idle-clients-clock.md)

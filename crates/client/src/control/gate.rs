@@ -9,6 +9,8 @@ use std::time::Duration;
 use ledgerline_commit::QueueDelay;
 use ledgerline_protocol::Timestamp;
 
+use super::distance::SteadyDelay;
+
 /// The queue at which a window stands still.
 const TARGET: Duration = Duration::from_millis(60);
 
@@ -27,7 +29,8 @@ const PACE_AFTER_CUT: f64 = 0.25;
 const LONGEST_TRIP: Duration = Duration::from_millis(700);
 
 /// Below level 3 there are no reports, and just after a loss they have missed something. A round trip then counts as a
-/// queue once it is this much longer than the quickest in one or two such periods.
+/// queue once it is this much longer than the quickest in one or two such periods. Except after a loss, it must
+/// also be that much longer than any [`SteadyDelay`].
 const UNREPORTED_SLACK: Duration = Duration::from_millis(90);
 const DISTANCE_PERIOD: Duration = Duration::from_secs(30);
 
@@ -80,6 +83,7 @@ struct Times {
     /// Over about a second. Each counts for the time since the one before, since few end while a shard is slow.
     mean: Duration,
     distance: Lately<Duration>,
+    steady: SteadyDelay,
 }
 
 impl Times {
@@ -89,6 +93,7 @@ impl Times {
         self.mean = self.mean.mul_f64(1.0 - weight) + took.mul_f64(weight);
         (self.last_two, self.at) = ([before, took], now);
         self.distance.note(took, DISTANCE_PERIOD, now);
+        self.steady.note(took, self.distance.least(), UNREPORTED_SLACK + TARGET, now);
     }
 
     fn recent(&self, now: Timestamp) -> [Duration; 2] {
@@ -101,11 +106,11 @@ impl Times {
         last + last.saturating_sub(before).min(before / 4)
     }
 
-    /// The queue that they show beyond any that `is_reported`. One that is slow by itself waited for a silent replica.
-    fn queue(&self, is_reported: bool, now: Timestamp) -> Duration {
-        let unreported = LONGEST_TRIP.min(self.distance.least() + UNREPORTED_SLACK);
+    /// The queue that they show, if `distance` explains so much. One that is slow by itself waited for a silent replica.
+    fn queue(&self, distance: Duration, now: Timestamp) -> Duration {
+        let allowed = LONGEST_TRIP.min(distance.max(self.distance.least()) + UNREPORTED_SLACK);
         let [before, last] = self.recent(now);
-        before.min(last).saturating_sub(if is_reported { LONGEST_TRIP } else { unreported })
+        before.min(last).saturating_sub(allowed)
     }
 }
 
@@ -163,8 +168,18 @@ impl Gate {
         (self.used, self.silent_since) = (self.used - weight, now);
     }
 
-    pub fn time(&mut self, trip: Trip, took: Duration, now: Timestamp) {
+    pub fn time(&mut self, trip: Trip, took: Duration, is_reported: bool, now: Timestamp) {
+        let before = self.steady_delay();
         self.times[trip as usize].note(took, now);
+        if !is_reported && self.steady_delay() > before {
+            // The window has been shrinking for no queue. To give it more than it had would swamp a crowded shard.
+            self.window = self.window.max(self.in_flight.most().into());
+        }
+    }
+
+    /// What one kind of request has found holds for all, since a small window gives each few round trips.
+    fn steady_delay(&self) -> Duration {
+        self.times.iter().map(|it| it.steady.get()).max().unwrap_or_default()
     }
 
     /// Whether the next round trip of some kind is likely to take longer than this.
@@ -184,8 +199,12 @@ impl Gate {
     /// By what share of itself the window would change, if the queue stayed as it is for a round trip.
     pub fn growth(&self, reported: Option<QueueDelay>, lag: Duration, now: Timestamp) -> f64 {
         let reported = reported.map(|it| self.queue_met(it, now));
-        let is_reported = reported.is_some() && now.since(self.lost_at) >= RECENT;
-        let timed = self.times.iter().map(|it| it.queue(is_reported, now));
+        let distance = match reported {
+            _ if now.since(self.lost_at) < RECENT => Duration::ZERO,
+            Some(_) => LONGEST_TRIP,
+            None => self.steady_delay(),
+        };
+        let timed = self.times.iter().map(|it| it.queue(distance, now));
         let queue = timed.chain(reported).fold(lag, Duration::max);
         (1.0 - queue.div_duration_f64(TARGET)).max(CUT)
     }

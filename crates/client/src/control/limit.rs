@@ -297,14 +297,14 @@ impl<T> Limit<T> {
         for (shard, weight) in permit.weights {
             let gate = &mut self.shard(shard).gate;
             if let Some(Feedback { done, reported, lag }) = feedback {
-                let took = now.since(permit.sent_at);
+                let (took, reported) = (now.since(permit.sent_at), reported(shard));
                 // A liar can bring about later rounds, so their time says nothing.
                 if !matches!(done, Done::Committed { fast: false, .. }) {
-                    gate.time(permit.trip, took, now);
+                    gate.time(permit.trip, took, reported.is_some(), now);
                 }
                 let growth = match is_lost(done, took) {
                     true => gate.lose(now),
-                    false => gate.growth(reported(shard), lag, now),
+                    false => gate.growth(reported, lag, now),
                 };
                 gate.adjust(f64::from(weight) * growth, now);
             }

@@ -2,6 +2,7 @@
 //! clock, so the simulator runs them too. None of them bears on safety.
 
 mod deadlines;
+mod distance;
 mod gate;
 mod limit;
 mod queues;

@@ -9,9 +9,9 @@ use ledgerline_sim::{Fate, Setup, Weather, World, ms, replica};
 use crate::calling::Calls;
 use crate::errors;
 
-/// Only replicas' reports can tell a client that a new delay is no queue.
-fn reporting() -> World {
-    World::new(Setup { level: Level::THIRD, ..Setup::default() })
+/// One at the level that has replicas' reports, and one at the level where a client has only its round trips.
+fn worlds() -> [World; 2] {
+    [Level::THIRD, Level::SECOND].map(|level| World::new(Setup { level, ..Setup::default() }))
 }
 
 /// One member makes 50 calls a second, on keys of their own.
@@ -35,35 +35,43 @@ fn failures(world: World, change: impl FnOnce(&mut World)) -> usize {
 #[test]
 fn no_call_is_shed_once_a_quorum_needs_clocks_that_are_behind_by_less_than_the_skew() {
     let [agreeing, apart] = [0, -240].map(|offset_ms| {
-        let mut world = reporting();
-        (0..2).for_each(|seat| world.set_clock(replica(0, seat), offset_ms));
-        world.run_for(ms(2_000));
-        failures(world, |world| world.kill(replica(0, 2)))
+        worlds().map(|mut world| {
+            (0..2).for_each(|seat| world.set_clock(replica(0, seat), offset_ms));
+            world.run_for(ms(2_000));
+            failures(world, |world| world.kill(replica(0, 2)))
+        })
     });
-    assert_eq!(agreeing, 0);
-    assert_eq!(apart, 0, "bug 171: the skew is taken for a queue");
+    assert_eq!(agreeing, [0, 0]);
+    assert_eq!(apart, [0, 0], "bugs 171 and 520: the skew is taken for a queue");
 }
 
 #[test]
 fn nor_once_the_route_has_become_longer() {
-    let longer = Weather { latency: ms(100), ..Weather::default() };
-    let failed = failures(reporting(), |world| world.set_weather(longer));
-    assert_eq!(failed, 0, "bug 171: the distance is taken for a queue");
+    for latency in [ms(80), ms(100), ms(120)] {
+        let longer = Weather { latency, ..Weather::default() };
+        let failed = worlds().map(|it| failures(it, |world| world.set_weather(longer)));
+        assert_eq!(failed, [0, 0], "bugs 171 and 520: {latency:?} are taken for a queue");
+    }
+}
+
+#[test]
+fn nor_just_after_every_replica_has_restarted() {
+    let [reporting, _] = worlds();
+    assert_eq!(failures_after_a_restart(reporting), 0, "bug 173: calls failed beside all six");
 }
 
 #[test]
 #[should_panic(expected = "bug 520:")]
-fn nor_at_a_level_that_has_no_reports() {
-    let world = World::new(Setup { level: Level::SECOND, ..Setup::default() });
-    let longer = Weather { latency: ms(100), ..Weather::default() };
-    let failed = failures(world, |world| world.set_weather(longer));
-    assert_eq!(failed, 0, "bug 520: the distance is taken for a queue");
+fn nor_then_at_a_level_that_has_no_reports() {
+    let [_, unreporting] = worlds();
+    let failed = failures_after_a_restart(unreporting);
+    assert!(failed <= 30, "{failed} of 150 failed, as if the delay were never learned");
+    assert_eq!(failed, 0, "bug 520: calls are shed until the delay has stood still");
 }
 
 /// Each then takes 300 ms to answer for a while, as one does whose caches are cold and whose machine is busy.
-#[test]
-fn nor_just_after_every_replica_has_restarted() {
-    let mut calls = Calls::new(reporting());
+fn failures_after_a_restart(world: World) -> usize {
+    let mut calls = Calls::new(world);
     offer(&mut calls, 0..2_000);
     ShardId(0).replicas().for_each(|it| calls.world.restart(it));
     let slowness =
@@ -75,7 +83,7 @@ fn nor_just_after_every_replica_has_restarted() {
     calls.world.lift(slowness);
     let mut ended = calls.finish();
     ended.retain(|call| call.called_at >= served_at);
-    assert_eq!(errors(&ended).len(), 0, "bug 173: calls failed beside all six");
+    errors(&ended).len()
 }
 
 #[test]
