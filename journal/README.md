@@ -131,6 +131,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Calls that were refused though they could have finished](needless-refusals.md), and what bound one member's rate
 - [Telling a delay from a queue](delay-or-queue.md)
 - [Precedence for a call that keeps losing](precedence.md)
+- [An independent check of the windows](checking-the-windows.md)
 - [An independent check of changed tests](changed-tests.md)
 - [One client on several threads](lanes.md)
 - [Why overload left outcomes unknown](unknown-outcomes.md)

@@ -187,3 +187,12 @@ It did not judge the three tests of delays that moved to level 3, or `one_member
 that has the epoch has started. No such start waits for it: only a stale replica waits for a copy before it starts, a stale one is exempt from the rule, and a
 hand-over needs no copy. The wait is endless only if every peer that has the epoch is unable to start, as when just four replicas run. That shard has
 [stopped anyway](bugs/158-one-of-four-restarts.md). No script aims at this wait.
+
+### The tests of the client's window
+
+[An independent check](checking-the-windows.md) ran each of these as it was and as it had been changed.
+
+| change | verdict |
+|---|---|
+| Three tests of bugs 171 and 173 were moved to level 3 | **Eased.** At level 2 all three failed, with 807, 842 and 108 calls shed, and only the second had an expected failure. Two now run at both levels again, one of them at three distances. The third is an expected failure at level 2 ([520](bugs/520-no-reports-below-level-3.md)), and may shed at most 30 |
+| `one_member_cannot_have_the_jobs_of_others_capped` allows the attacker 2 large parts, and not 1 | **Eased by one job, and it catches the same.** With a shift of 50 ms it is 1 again. With 25, the last is judged 3 ms later, when the attacker's budget has just reopened. Without that budget 9 are served, and the test fails. The rival's part must still be served. Its comment had the wrong numbers |

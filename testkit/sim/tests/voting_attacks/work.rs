@@ -442,7 +442,7 @@ fn and_so_it_is_when_readers_serve_them() {
 
 #[test]
 fn one_member_cannot_have_the_jobs_of_others_capped() {
-    // About 4 would take all the time that large jobs may have at once, and one member may have half of that.
+    // The reads use up the 8 jobs that one member may have at once, and it earns another every 17 ms.
     let [_, parts] = large_jobs_beside_a_rival(Spare::Nothing);
     assert!(parts < 3, "{parts} were served");
     // Readers find out under the cap that a read is large, which uses up its budget sooner. The whole is no more.
