@@ -34,6 +34,9 @@ const LONGEST_TRIP: Duration = Duration::from_millis(700);
 const UNREPORTED_SLACK: Duration = Duration::from_millis(90);
 const DISTANCE_PERIOD: Duration = Duration::from_secs(30);
 
+/// From here a window halves in each round trip, so a queue would not stand still.
+const STEADY_SLACK: Duration = Duration::from_millis(180);
+
 /// A window starts here, and grows to this much more than twice what is in use.
 pub(super) const HEADROOM: u32 = 32;
 
@@ -93,7 +96,7 @@ impl Times {
         self.mean = self.mean.mul_f64(1.0 - weight) + took.mul_f64(weight);
         (self.last_two, self.at) = ([before, took], now);
         self.distance.note(took, DISTANCE_PERIOD, now);
-        self.steady.note(took, self.distance.least(), UNREPORTED_SLACK + TARGET, now);
+        self.steady.note(took, self.distance.least(), STEADY_SLACK, now);
     }
 
     fn recent(&self, now: Timestamp) -> [Duration; 2] {
@@ -174,6 +177,7 @@ impl Gate {
         if !is_reported && self.steady_delay() > before {
             // The window has been shrinking for no queue. To give it more than it had would swamp a crowded shard.
             self.window = self.window.max(self.in_flight.most().into());
+            self.cut_at = Timestamp::default();
         }
     }
 
