@@ -50,8 +50,20 @@ The overloads are of three times the rate that holds, at level 2.
 | Then the window returns to 32 | 0 | 73 | |
 | And all kinds share the delay | 0 | 25 | **19 calls of 100 members ended otherwise than saved or shed** |
 | The same with two rounds | | 0 | 2 of 12 uneven runs left an outcome unknown |
-| **Three rounds, and the window returns to what was in flight** | **0** | **25** | No such call among 80 to 200 members. With 200, 580 ms |
+| Three rounds, and the window returns to what was in flight | 0 | 25 | No such call among 80 to 200 members. With 200, 580 ms |
 | The same with two rounds | 0 | 0 | No such call. With 200, 1,669 ms, and with 150, 563 against 248 |
 
 Two rounds pass every test of delays, but a crowd then takes its own queue for distance more often. We chose to shed a few
 calls after a restart. A route whose commits take 600 ms still sheds calls, since at most 500 count as distance.
+
+Windows then began to grow more slowly after a cut, and we ran the overload of `calls/reports.rs` at level 2 with eight seeds.
+
+| rule | shed at 240 ms; after a restart | saved a second | runs with an unknown outcome |
+|---|---|---|---|
+| None | | 446 to 452 | 0 |
+| Three rounds that are over 150 ms slower than the quickest trip | 71; 33 | 425 to 447 | 1 |
+| And the window then grows as if it had not been cut | 0; 25 | 383 to 440 | 5 |
+| **The same, but over 180 ms** | **0; 25** | **446 to 452** | **0** |
+
+A queue stands still at 150 ms, where its windows do. At 180 they halve. The price is that a new delay between the two,
+in every kind of request, is not learned until it is the quickest trip.

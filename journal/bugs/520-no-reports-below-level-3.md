@@ -13,6 +13,7 @@ A longer route, or a quorum that comes to need late clocks, now sheds none of 90
 [The check](../checking-the-windows.md#a-new-delay-below-level-3) has what else was tried.
 
 **What is left.** Learning takes a second or two. If every replica restarts and is then slow, the line is already long, and 25 of 150
-calls are shed. That was 108 before the fix, and is none at level 3.
+calls are shed. That was 108 before the fix, and is none at level 3. A delay that adds 150 to 180 ms, and no more to any kind of
+request, should still shed calls as before, since a queue stands still there too. We have not run that.
 
 **Test.** `delays::nor_once_the_route_has_become_longer` runs at both levels. `nor_then_at_a_level_that_has_no_reports` is expected to fail.
