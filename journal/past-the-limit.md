@@ -82,4 +82,6 @@ verdicts that peers had asked for. By the counts of events, most were cut for en
   all on the voter. A shard at full load whose seals are held up from outside will reach that in 5 to 12 s.
 - **Beside a mixed liar the simulator saves 74 to 87%** of what equal machines do beside a silent one. The slow replica falls behind
   while the liar votes, and then fetches parts and answers repeats. Verdicts for those answers are still cut on the voter.
+- **Seals are then [a little late](bugs/553-late-seals-on-unequal-machines.md).** With the cure of bug 552, the first three
+  columns gave 784, 806 and 740 a second, and seals of 4.2, 3.8 and 5.1 s.
 - **The slowest replica gets no relief,** since the quorum does not need it. It falls behind, and copies what is sealed.
