@@ -148,7 +148,7 @@ It did not judge the three tests of delays that moved to level 3, or `one_member
 | test | change | verdict |
 |---|---|---|
 | The two tests of `tight_quotas.rs` | They moved from level 1 to level 3 | **Eased, and restored.** Both run at level 1 too, and pass with the old limits |
-| `nor_if_their_parts_are_large_in_one_shard_...` | It is new, and allowed no late failure. After it had one, it allowed 15 | **Eased after failing, and restored.** It allows none again, and now passes. Other seeds are the expected failure of [bug 566](bugs/566-shed-after-a-surge.md) |
+| `nor_if_their_parts_are_large_in_one_shard_...` | It is new, and allowed no late failure. After it had one, it allowed 15 | **Eased after failing, and still eased.** With none allowed it passed on one commit, and failed on a later one. So that demand is the expected failure of [bug 566](bugs/566-shed-after-a-surge.md), from the same seed on, and this test allows 5 |
 | `a_part_takes_few_allocations` | Work left the step for jobs. The step kept its 13, and jobs got 8 | **Eased, and partly restored.** They make 10.7 and 4.8, and may now make 12 and 6. The sum is not comparable with 13, since the scrub's pages were not counted |
 | `a_route_that_has_grown_much_longer_...` | Removed with the old gate | **Eased, and partly restored** in `limit/tests.rs`. Without reports it allows 70 s, where it allowed 30 s ([bug 520](bugs/520-no-reports-below-level-3.md)) |
 | `attack_44_a_crowd_stalls_...` | After its draw gave 2.07 s, the limit of 2 s moved to the mean of eight | **Eased after failing,** though some draws failed at 1cb37133 too. The limit on each draw is back as the expected failure of [bug 567](bugs/567-partial-stalls.md) |

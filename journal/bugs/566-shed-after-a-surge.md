@@ -8,5 +8,5 @@ about 150. An independent check put the first demand back.
 **Cause.** Three members desert transactions that are large in one shard and small in the other. The test's author found that the second shard
 admits them all, and that its finishers then take half of its time. What is left is about as much as honest members offer.
 
-**Test.** `nor_does_it_then_with_other_seeds` is expected to fail. One of the first nine runs did, by one call. The test before it makes
-the same demand of one seed and passes, but the bug can strike it too when the dice shift.
+**Test.** `and_then_none_is_shed_once_the_surge_is_over` is expected to fail. About one run in five does, by one call. The test before it
+allows five, so that the bug cannot grow unseen.
