@@ -75,7 +75,9 @@ fn clients_keep_to_the_pace_of_a_slow_replica_that_a_silent_liar_leaves_them_to(
 #[test]
 #[should_panic(expected = "bug 553:")]
 fn so_they_do_if_the_liar_votes_by_spells() {
-    surge(LiarKind::Mixed, [2, 2, 2, 4, 6, 2]);
+    for slowness in [[2, 2, 2, 4, 6, 2], [2, 2, 2, 4, 8, 2], [1, 1, 1, 4, 6, 1]] {
+        surge(LiarKind::Mixed, slowness);
+    }
 }
 
 /// The slow replica has the verdict, but gets the part only after the epoch has closed, and never hears from the author.
