@@ -433,6 +433,11 @@ impl Session {
         self.charter.has_shard(shard) && self.health.has_spare(shard)
     }
 
+    /// Whether `shard` has seemed to lack its quorum at any time `since` then.
+    pub fn has_lacked_quorum(&self, shard: ShardId, since: Timestamp) -> bool {
+        self.charter.has_shard(shard) && self.health.has_lacked_quorum(shard, since)
+    }
+
     /// How long our requests wait in `shard`, by its replicas' reports. Below level 3 they make none.
     pub fn queue_delay(&self, shard: ShardId, now: Timestamp) -> Option<QueueDelay> {
         let level = self.charter.level_at(self.clock_offset.to_theirs(now));

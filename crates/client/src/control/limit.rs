@@ -59,6 +59,10 @@ pub struct Permit {
 }
 
 impl Permit {
+    pub fn sent_at(&self) -> Timestamp {
+        self.sent_at
+    }
+
     /// Those in which it still counts.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.weights.iter().map(|(shard, _)| *shard)

@@ -369,6 +369,9 @@ impl Driver {
 
     fn give_back(&mut self, permit: Option<Permit>, done: Option<&Done>, now: Timestamp) {
         let Some(permit) = permit else { return };
+        // A request that sat out an outage says nothing of the queues that follow it.
+        let met_outage = |shard| self.session.has_lacked_quorum(shard, permit.sent_at());
+        let done = done.filter(|_| !permit.shards().any(met_outage));
         let reported = &|shard| self.session.queue_delay(shard, now);
         self.limit.finish(permit, done.map(|done| Feedback { done, reported, lag: self.lag }), now);
     }

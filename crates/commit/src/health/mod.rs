@@ -99,6 +99,8 @@ struct Shard {
     shuffled: [Seat; REPLICAS],
     shuffled_for: Option<Timestamp>,
     needed_at: Timestamp,
+    /// When it was last heard from while it seemed to lack its quorum.
+    short_at: Option<Timestamp>,
 }
 
 impl Shard {
@@ -138,9 +140,10 @@ impl HealthRecords {
     /// Opens a record for each shard that has none.
     pub fn follow(&mut self, charter: &Charter) {
         let seats = [Record::default(); REPLICAS];
-        let (verdicts, answers, reads, shuffled_for, needed_at) = Default::default();
+        let (verdicts, answers, reads, shuffled_for, needed_at, short_at) = Default::default();
         let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
-        let unknown = Shard { seats, verdicts, answers, reads, shuffled, shuffled_for, needed_at };
+        let unknown =
+            Shard { seats, verdicts, answers, reads, shuffled, shuffled_for, needed_at, short_at };
         self.shards.resize(charter.shards().len(), unknown);
     }
 
@@ -161,6 +164,10 @@ impl HealthRecords {
     }
 
     pub fn heard(&mut self, replica: ReplicaId, reply: &Reply, now: Timestamp) {
+        let shard = self.shard_mut(replica.shard);
+        if !shard.has_quorum() {
+            shard.short_at = Some(now);
+        }
         let record = self.record(replica);
         (record.probes, record.missed_at, record.is_silent, record.heard_at) =
             (None, None, false, now);
@@ -213,6 +220,11 @@ impl HealthRecords {
     pub fn reachable(&mut self, shard: ShardId, now: Timestamp) -> bool {
         self.need(shard, now);
         self.shard(shard).has_quorum()
+    }
+
+    pub fn has_lacked_quorum(&self, shard: ShardId, since: Timestamp) -> bool {
+        let shard = self.shard(shard);
+        !shard.has_quorum() || shard.short_at >= Some(since)
     }
 
     pub fn has_spare(&self, shard: ShardId) -> bool {

@@ -57,6 +57,22 @@ fn a_shard_with_three_replicas_down_is_unreachable_until_one_is_serving() {
 }
 
 #[test]
+fn an_outage_is_remembered_for_the_requests_that_sat_it_out_and_no_others() {
+    let mut script = Script::idle();
+    let has_lacked = |script: &Script, since| script.session.has_lacked_quorum(ShardId(0), since);
+    let before = script.now;
+    script.step();
+    answer_probes(&mut script, &[0, 1], Phase::Isolated);
+    assert!(!has_lacked(&script, before));
+    answer_probes(&mut script, &[2], Phase::Isolated);
+    assert!(has_lacked(&script, before));
+    script.run(100);
+    answer_probes(&mut script, &[0, 1, 2], Phase::Serving);
+    script.run(1);
+    assert!(has_lacked(&script, before) && !has_lacked(&script, script.now));
+}
+
+#[test]
 fn any_number_can_wait_for_a_quorum_on_one_round_of_probes() {
     let mut script = Script::idle();
     [3, 4, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
