@@ -1,6 +1,6 @@
 # 511. For a second after a partition, calls with a short timeout were refused as overloaded
 
-**Mostly fixed.** A refused call was never sent, so nothing is lost and it is safe to repeat.
+A refused call was never sent, so nothing is lost and it is safe to repeat.
 
 **How it showed.** An independent check ran `ledgerline-promises --seed 5 --faults split --seconds 30`, which cuts every shard
 in halves seven times, for over 2 s each. Its calls have 3 s. Of those that began after a cut had healed, 38 were refused,
@@ -12,9 +12,9 @@ commit for a second.
 
 **Fix.** The growth is now at most a quarter of the trip before, so it takes two slow trips.
 
-**What is left.** The same run then had 5 refusals. Four were one client's, as overloaded: a trip that sat out a cut still counts
-as a queue, and so do two. One was `NotReady`, and was not traced. Each figure is of one run, on an overloaded machine. A cure
-would tell a trip that met an outage from one that met a queue.
+The same run then had 5 refusals, since a trip that sat out a cut still counted as a queue. So the client now learns nothing
+from a request during which one of its shards lacked its quorum. The run then had none. Each figure is of one run, on an
+overloaded machine.
 
-**Test.** `a_queue_is_expected_to_go_on_growing_but_a_stall_is_not`, in `crates/client/src/control/limit/tests.rs`. Only the run
-above shows what is left.
+**Tests.** `a_queue_is_expected_to_go_on_growing_but_a_stall_is_not`, and
+`an_outage_is_remembered_for_the_requests_that_sat_it_out_and_no_others`. Only the run above shows the whole.
