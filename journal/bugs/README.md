@@ -475,17 +475,17 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [498. The first `x12 remit` after the upgrade repeated all history](498-first-remittance-after-the-upgrade.md)
 - [499. Two insurers both paid as the primary for Claims that began on different days](499-claims-with-two-first-days.md)
 - [510. A crowd could keep the readers from other members for good](510-crowd-holds-the-readers.md)
-- [511. For a second after a partition, calls with a short timeout were refused as overloaded](511-refused-after-a-partition.md) (**open** in part)
+- [511. For a second after a partition, calls with a short timeout were refused as overloaded](511-refused-after-a-partition.md)
 - [521. Hostile members could fill a finisher's window on inquiries](521-decoys-fill-the-inquiries.md)
 - [534. A member could find others' keys by probing a listing](534-probing-a-listing.md)
 - [535. One member's held seals could keep a disk full](535-held-until-spent.md)
 - [536. `export` denied a group in which the member could read some records](536-export-of-a-shared-group.md)
-- [537. A listing's time and cost show whether another member has a record](537-cost-of-a-listing.md) (open)
+- [537. A listing's time and cost show whether another member has a record](537-cost-of-a-listing.md) (**open**)
 - [550. Late messages caused more messages, until nothing was saved](550-lateness-feeds-itself.md)
 - [551. Clients outran a slow replica that the quorum needed](551-clients-outran-the-quorum.md)
 - [552. One part that was fetched late held up a shard's seals for 11 s](552-held-after-the-close.md)
 - [560. An insurer's first offers timed out at a distance](560-first-offers-at-a-distance.md)
-- [553. In an overload of unequal machines, a liar that votes by spells makes seals a little late](553-late-seals-on-unequal-machines.md) (open)
+- [553. In an overload of unequal machines, a liar that votes by spells makes seals a little late](553-late-seals-on-unequal-machines.md) (**open**)
 - [527. A mark for a revival let one liar undo a saved transaction in a shard that had lost one disk](527-mark-beside-sound-replicas.md)
 - [528. Two restored backups covered for a witness that had been rolled back](528-backups-cover-for-a-witness.md)
 - [529. A revival's check passed on three lists, while better ones were 2 s away](529-slow-lists-left-out.md)
