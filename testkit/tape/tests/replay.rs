@@ -1,11 +1,12 @@
 //! Records a shard's replica under a short load, and plays the tape with the real program.
 
+use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
-use std::{fs, thread};
 
 use ledgerline_client::{Client, Transaction};
 use ledgerline_protocol::{Charter, Epoch, Levels, Phase, Timestamp};
@@ -13,6 +14,7 @@ use ledgerline_samples::{key, replica, terms};
 use ledgerline_server::Config;
 use ledgerline_storage::{DEFAULT_CACHE_BYTES, DataFolder, Owner};
 use ledgerline_tape::{Folder, Taping};
+use rustix::process::{Signal, getpid, kill_process};
 use serde_json::Value;
 
 const WRITES: usize = 60;
@@ -22,7 +24,7 @@ fn now() -> Timestamp {
 }
 
 /// Its replicas run on threads of this process, and the first is recorded.
-fn start_shard(dir: &Path, tape: &Path) -> Arc<Charter> {
+fn start_shard(dir: &Path, tape: &Path) -> (Arc<Charter>, Vec<JoinHandle<()>>) {
     let mut terms = terms();
     terms.shards.truncate(1);
     (terms.founded, terms.level, terms.timing.epoch_ms) = (now(), Levels::BUILT.newest, 500);
@@ -31,6 +33,7 @@ fn start_shard(dir: &Path, tape: &Path) -> Arc<Charter> {
         seat.address = port.local_addr().unwrap().to_string();
     }
     let charter = Arc::new(Charter::new(terms).unwrap());
+    let mut replicas = Vec::new();
     for me in charter.replicas() {
         let (key, data_dir) = (key(&me.to_string()), dir.join(me.to_string()));
         let owner = Owner { consortium: charter.consortium(), replica: me };
@@ -47,9 +50,9 @@ fn start_shard(dir: &Path, tape: &Path) -> Arc<Charter> {
             levels: Levels::BUILT,
         };
         let taping = Taping { tape: Some(tape.into()), recorded: me == replica(0, 0), stretch: 1 };
-        thread::spawn(move || taping.run(config, ()));
+        replicas.push(thread::spawn(move || taping.run(config, ()).unwrap()));
     }
-    charter
+    (charter, replicas)
 }
 
 async fn wait_for_seal(client: &Client, epoch: Epoch) {
@@ -65,7 +68,7 @@ async fn wait_for_seal(client: &Client, epoch: Epoch) {
 }
 
 async fn record(dir: &Path, tape: &Path) {
-    let charter = start_shard(dir, tape);
+    let (charter, replicas) = start_shard(dir, tape);
     let client = Client::connect(charter.clone(), &key("m0")).await.unwrap();
     wait_for_seal(&client, Epoch(0)).await;
     let began = now();
@@ -80,6 +83,9 @@ async fn record(dir: &Path, tape: &Path) {
     }
     Folder(tape.to_owned()).keep_window(began..now()).unwrap();
     wait_for_seal(&client, charter.epoch_of(now()) + 1).await;
+    // RocksDB aborts a process that exits while a store is in use.
+    kill_process(getpid(), Signal::TERM).unwrap();
+    replicas.into_iter().for_each(|it| it.join().unwrap());
 }
 
 /// Whether the program succeeded, and its report.
