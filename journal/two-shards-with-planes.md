@@ -43,3 +43,21 @@ signatures for peers that were behind. Two replicas of one shard had lost 2.7 an
 **All at once,** the p99 was 530 to 690 ms before any replica died, which already misses 500. Once one was dead beside the
 silent liar, every call needed all four others, and one of those had lost 3.3 cores. The replicas that came back at 30 s were
 still catching up at 60 s. The records were loaded before the distance was set, since the loader failed at 70 ms.
+
+## On one machine
+
+This compares 1cb37133, from before the planes, with d000e7ee. They ran by turns on one VM of 32 cores, for 20 s each, under
+attack. Every audit was clean, and no outcome was unknown. The cores waited for their host for 0.2 to 1.6% of their time.
+
+| shards, and offered | build | saved, % | p99, ms | voter, µs | CPU, ms | held |
+|---|---|---|---|---|---|---|
+| 1, 12,000 | before | 99.58, 95.83, 94.48 | 1,846, never, never | 79, 82, 83 | 1.9 to 2.0 | 0 of 3 |
+| | after | 99.98, 99.93, 99.95 | 170, 279, 225 | 47, 52, 48 | 2.0 to 2.1 | 2 of 3 |
+| 1, 16,000 | after | 85.9, 86.6, 92.2 | never | 55, 54, 50 | 1.8 to 2.0 | 0 of 3 |
+| 16, 9,000 | before | 99.60, 99.19, 99.81 | 2,123, 2,510, 625 | 131, 137, 129 | 3.5 to 3.6 | 0 of 3 |
+| | after | 99.88, 98.06, 99.18 | 387, never, 2,163 | 120, 130, 128 | 3.4 to 3.6 | 0 of 3 |
+| 16, 7,000 | after | 99.99 in each | 283, 261, 188 | 147, 146, 143 | 4.0 to 4.1 | 1 of 3 |
+
+One shard gains, since it has cores for its threads. Sixteen gain nothing: each replica has a third of a core and one thread,
+and the work is the same. The older build had held 7,000 in three runs of three on a quieter VM, at 3.8 ms, and we did not run
+it at that rate here. Its p99 at 9,000 was about 300 ms there, so this VM was the slower, but a small loss is not ruled out.
