@@ -12,7 +12,7 @@ use super::slices::{CutSlice, PlacedWrite, Sliced, by_key};
 use crate::context::Context;
 use crate::io::{Rows, SortedRows};
 use crate::state::schema::{self, Stored};
-use crate::state::{Keeping, Kept, KeyHasher, LastWrite, OldRows, Release, Staged};
+use crate::state::{Keeping, Kept, LastWrite, OldRows, Release, Staged};
 use crate::table::Commit;
 
 /// Nearly always more than a write grows by on its way into a row and the history.
@@ -41,7 +41,6 @@ pub(super) struct Stride {
     first: usize,
     charter: Arc<Charter>,
     old: OldRows,
-    hasher: KeyHasher,
     keeping: Keeping,
 }
 
@@ -56,8 +55,8 @@ impl Stride {
     /// The store must have all slices before the `first`.
     pub fn new(cx: &Context, sliced: Arc<Sliced>, first: usize) -> Stride {
         let (epoch, charter) = (cx.ledger.applied_or_applying(), cx.charter.clone());
-        let (old, hasher) = (cx.ledger.old_rows(), cx.ledger.locks().hasher());
-        Stride { epoch, sliced, first, charter, old, hasher, keeping: cx.ledger.keeping() }
+        let old = cx.ledger.old_rows();
+        Stride { epoch, sliced, first, charter, old, keeping: cx.ledger.keeping() }
     }
 
     pub fn run(mut self) -> Vec<SliceBatch> {
@@ -102,7 +101,7 @@ impl Stride {
     }
 
     fn release(&self, slice: &CutSlice, commits: &[Commit]) -> Release {
-        let mut release = Release::new(&self.hasher, commits.iter().map(|it| &*it.part));
+        let mut release = Release::new(commits.iter().map(|it| &*it.part));
         for last in by_key(&slice.writes).map(|writes| writes[writes.len() - 1]) {
             let write =
                 LastWrite::of(self.epoch, &slice.stamps, last.by.into(), last.write(commits));

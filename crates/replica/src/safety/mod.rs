@@ -7,6 +7,7 @@
 //! | to see why | read |
 //! |---|---|
 //! | two conflicting transactions cannot both commit | [`vote_rules`] |
+//! | keys with one digest are not taken for one another | [`descriptor`] |
 //! | a reader that takes no lock misses no write | [`read_rules`] |
 //! | a replica never takes back what it has said | [`txn_state`] |
 //! | a shard reaches one verdict on a part | [`rounds`] |
@@ -18,6 +19,7 @@
 //! | nothing commits under the wrong charter | [`tenure`] |
 
 pub(crate) mod clock_rules;
+pub(crate) mod descriptor;
 pub(crate) mod finality;
 pub(crate) mod lease;
 pub(crate) mod read_rules;

@@ -18,8 +18,9 @@ use super::holders::{Handle, Holders, OnKey};
 use super::last_writes::LastWrites;
 use super::recent::LastWrite;
 use super::release::{Release, Use};
-use super::slots::{KeyHasher, Position, Slot, Slots, Targets};
+use super::slots::{Digested, Position, Slot, Slots, Targets};
 use super::warm::{Warming, warm};
+use crate::safety::descriptor::{Descriptor, KeyDigest};
 use crate::safety::vote_rules::Lock;
 
 /// What it costs to ask one more run of locked keys, in bytes of reading.
@@ -35,28 +36,24 @@ pub(crate) struct KeyTable {
     pub(super) work_bytes: Cell<usize>,
 }
 
-fn bytes(key: &Key) -> &[u8] {
-    key.as_str().as_bytes()
-}
-
 impl KeyTable {
-    fn slot(&self, key: &[u8]) -> Slot {
-        self.slots.get(key, Targets(&self.holders, &self.last_writes))
+    fn slot(&self, key: &str) -> Slot {
+        self.slots.get(Digested::of(key), Targets(&self.holders, &self.last_writes))
     }
 
     /// See [`warm`].
     pub fn warm<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
-        let hashes = Warming::from_iter(keys.into_iter().map(|key| self.slots.hash(bytes(key))));
-        self.warm_slots(hashes.into_iter());
+        let digests = Warming::from_iter(keys.into_iter().map(KeyDigest::of));
+        self.warm_slots(digests.into_iter());
     }
 
     /// The same, for a [release](Self::release).
     pub fn warm_uses(&self, uses: &[Use]) {
-        self.warm_slots(uses.iter().map(|it| it.hash));
+        self.warm_slots(uses.iter().map(|it| it.key));
     }
 
-    fn warm_slots(&self, hashes: impl Iterator<Item = u64>) {
-        let found = Warming::from_iter(hashes.filter_map(|hash| self.slots.guess(hash)));
+    fn warm_slots(&self, digests: impl Iterator<Item = KeyDigest>) {
+        let found = Warming::from_iter(digests.filter_map(|digest| self.slots.guess(digest)));
         warm(found.iter().map(|slot| {
             let last_write = self.last_writes.write_at(slot.last_write).map_or(0, LastWrite::touch);
             last_write ^ slot.locks.map_or(0, |it| self.holders.touch(it))
@@ -69,7 +66,7 @@ impl KeyTable {
     }
 
     pub(super) fn on(&self, key: &Key) -> Option<OnKey<'_>> {
-        self.slot(bytes(key)).locks.map(|place| self.holders.at(place))
+        self.slot(key.as_str()).locks.map(|place| self.holders.at(place))
     }
 
     /// Changes a part's lock to a different one.
@@ -86,15 +83,9 @@ impl KeyTable {
             _ => self.holders.change(handle, after),
         }
         if after == Lock::None {
-            let hasher = self.hasher();
-            let hash = |item: usize| hasher.hash(bytes(&part.items[item].key));
-            self.leave(handle, |item| (hash(item), None));
+            self.leave(handle, |item| (KeyDigest::of(&part.items[item].key), None));
         }
         self.change_ranges(stamp, part, after);
-    }
-
-    pub fn hasher(&self) -> KeyHasher {
-        self.slots.hasher.clone()
     }
 
     /// Takes in a slice's writes, and says where they begin. No key has one until its writer is [released](Self::release).
@@ -115,7 +106,7 @@ impl KeyTable {
                 offset: first.offset + u32::from(write),
                 ..first
             };
-            (uses[item].hash, writes.zip(uses[item].write).map(at))
+            (uses[item].key, writes.zip(uses[item].write).map(at))
         });
         self.change_ranges(stamp, part, Lock::None);
     }
@@ -135,20 +126,21 @@ impl KeyTable {
     fn enter(&mut self, stamp: Stamp, part: &Arc<Part>, lock: Lock) -> Handle {
         let KeyTable { slots, holders, last_writes, .. } = self;
         let handle = holders.add(stamp, part, lock);
-        for (Item { key, .. }, item) in part.items.iter().zip(0..) {
-            let slot = slots.entry(bytes(key), Targets(holders, last_writes));
+        let descriptor = Descriptor::of(part);
+        for ((Item { key, .. }, used), item) in part.items.iter().zip(descriptor.uses()).zip(0..) {
+            let slot = slots.entry(Digested(key.as_str(), used.key), Targets(holders, last_writes));
             slot.locks = Some(holders.lock(&handle, item, slot.locks));
         }
         handle
     }
 
-    /// It is told `about` each item: its key's hash, and any sealed write that it leaves there.
-    fn leave(&mut self, handle: &Handle, about: impl Fn(usize) -> (u64, Option<Position>)) {
+    /// It is told `about` each item: its key's digest, and any sealed write that it leaves there.
+    fn leave(&mut self, handle: &Handle, about: impl Fn(usize) -> (KeyDigest, Option<Position>)) {
         let KeyTable { slots, holders, last_writes, .. } = self;
         holders.remove(handle, |holders, item, place, is_void| {
-            let (hash, write) = about(item.into());
+            let (digest, write) = about(item.into());
             if is_void || write.is_some() {
-                slots.change(hash, place, Targets(holders, last_writes), |slot| {
+                slots.change(digest, place, Targets(holders, last_writes), |slot| {
                     slot.locks.take_if(|_| is_void);
                     write.into_iter().for_each(|write| slot.follow(write, last_writes));
                 });
@@ -165,26 +157,26 @@ impl KeyTable {
 
     /// Whether a key has a committed write that is not sealed, and its last that is.
     pub(super) fn news(&self, key: &Key) -> (bool, Option<&LastWrite>) {
-        let Slot { locks, last_write, .. } = self.slot(bytes(key));
+        let Slot { locks, last_write, .. } = self.slot(key.as_str());
         let has_unsealed = locks.is_some_and(|it| self.holders.at(it).writes().next().is_some());
         (has_unsealed, self.last_writes.write_at(last_write))
     }
 
     pub(super) fn last_write(&self, key: &Key) -> Option<&LastWrite> {
-        self.last_writes.write_at(self.slot(bytes(key)).last_write)
+        self.last_writes.write_at(self.slot(key.as_str()).last_write)
     }
 
     /// Keeps a sealed write unless the key has a later one. A copy that begins again repeats earlier writes.
     pub(super) fn note_write(&mut self, key: &Key, write: LastWrite) {
         let targets = Targets(&self.holders, &self.last_writes);
-        let slot = self.slots.entry(bytes(key), targets);
+        let slot = self.slots.entry(Digested::of(key.as_str()), targets);
         if self.last_writes.write_at(slot.last_write).is_none_or(|kept| kept.is_before(&write)) {
             slot.last_write = self.last_writes.push(key.as_str(), write);
         }
     }
 
     fn is_last_write(&self, key: &str, position: Position) -> bool {
-        self.slot(key.as_bytes()).last_write == position
+        self.slot(key).last_write == position
     }
 
     /// Whether something `holds` of each record that sealed writes have put in a range, and not deleted since.

@@ -42,7 +42,6 @@ pub use room::DiskUse;
 pub(crate) use row_cache::Staged;
 pub(crate) use scratch::ScratchRows;
 pub(crate) use sealed_rows::SealedRows;
-pub(crate) use slots::KeyHasher;
 pub(crate) use undo::{Keeping, Kept};
 pub(crate) use warm::{Warming, warm};
 pub(crate) use words::{Believed, Bill, Claim, Claims, RangeReads, RangeWord, Word};

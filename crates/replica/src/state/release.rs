@@ -5,12 +5,12 @@ use ledgerline_protocol::{Epoch, Key, Part};
 
 use super::families::Run;
 use super::recent::LastWrite;
-use super::slots::KeyHasher;
+use crate::safety::descriptor::KeyDigest;
 
 /// One item of one commit.
 #[derive(Clone, Copy)]
 pub(crate) struct Use {
-    pub(super) hash: u64,
+    pub(super) key: KeyDigest,
     /// Where its write is in the run, if that is the slice's last to the key.
     pub(super) write: Option<u16>,
 }
@@ -24,11 +24,11 @@ pub(crate) struct Release {
 }
 
 impl Release {
-    pub fn new<'a>(hasher: &KeyHasher, parts: impl Iterator<Item = &'a Part>) -> Release {
+    pub fn new<'a>(parts: impl Iterator<Item = &'a Part>) -> Release {
         let (mut uses, mut starts) = (Vec::new(), vec![0]);
         for part in parts {
-            let hashes = part.items.iter().map(|item| hasher.hash(item.key.as_str().as_bytes()));
-            uses.extend(hashes.map(|hash| Use { hash, write: None }));
+            let keys = part.items.iter().map(|item| KeyDigest::of(&item.key));
+            uses.extend(keys.map(|key| Use { key, write: None }));
             starts.push(uses.len());
         }
         Release { writes: Run::default(), uses, starts }

@@ -1,13 +1,11 @@
 //! The hash table of the [`KeyTable`](super::KeyTable). It holds no key, since whatever a slot points to does.
 
-use std::hash::BuildHasher;
-
-use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
 use super::holders::{Holders, Place};
 use super::last_writes::LastWrites;
 use super::recent::LastWrite;
+use crate::safety::descriptor::KeyDigest;
 
 /// The table is in so many pieces, and one is rebuilt at a time, so that no tick is long.
 const PIECES: usize = 32;
@@ -48,21 +46,21 @@ impl Targets<'_> {
         slot.locks.is_some() || last_writes.write_at(slot.last_write).is_some()
     }
 
-    fn is_for(self, slot: &Slot, key: &[u8]) -> bool {
+    fn is_for(self, slot: &Slot, key: &str) -> bool {
         let Targets(holders, last_writes) = self;
-        let locked = slot.locks.map(|place| holders.key_at(place).as_str().as_bytes());
-        let written = || last_writes.key_at(slot.last_write).map(str::as_bytes);
+        let locked = slot.locks.map(|place| holders.key_at(place).as_str());
+        let written = || last_writes.key_at(slot.last_write);
         locked.or_else(written) == Some(key)
     }
 }
 
-/// A copy lets another thread find the hashes of one table's keys.
-#[derive(Clone, Default)]
-pub(crate) struct KeyHasher(RandomState);
+/// A key with its digest.
+#[derive(Clone, Copy)]
+pub(super) struct Digested<'a>(pub &'a str, pub KeyDigest);
 
-impl KeyHasher {
-    pub(super) fn hash(&self, key: &[u8]) -> u64 {
-        self.0.hash_one(key)
+impl Digested<'_> {
+    pub fn of(key: &str) -> Digested<'_> {
+        Digested(key, KeyDigest::of_text(key))
     }
 }
 
@@ -70,7 +68,8 @@ impl KeyHasher {
 #[derive(Default)]
 pub(super) struct Slots {
     pieces: [HashTable<Slot>; PIECES],
-    pub hasher: KeyHasher,
+    /// Whether it goes by only 8 bits of each digest, so that a test meets collisions.
+    pub is_narrow: bool,
 }
 
 /// A piece itself draws on both ends of a hash.
@@ -79,25 +78,29 @@ fn piece_of(hash: u64) -> usize {
 }
 
 impl Slots {
-    pub fn hash(&self, key: &[u8]) -> u64 {
-        self.hasher.hash(key)
+    fn hash(&self, digest: KeyDigest) -> u64 {
+        match self.is_narrow {
+            true => u64::from_le_bytes([digest.bits() as u8; 8]),
+            false => digest.bits(),
+        }
     }
 
-    /// Nearly always the slot of the key that has this `hash`.
-    pub fn guess(&self, hash: u64) -> Option<Slot> {
+    /// Nearly always the slot of the key that has this `digest`.
+    pub fn guess(&self, digest: KeyDigest) -> Option<Slot> {
+        let hash = self.hash(digest);
         self.pieces[piece_of(hash)].find(hash, |slot| slot.hash == hash).copied()
     }
 
     /// A key that is not here has a slot that points nowhere.
-    pub fn get(&self, key: &[u8], targets: Targets) -> Slot {
-        let hash = self.hash(key);
+    pub fn get(&self, Digested(key, digest): Digested, targets: Targets) -> Slot {
+        let hash = self.hash(digest);
         let is_it = |slot: &Slot| slot.hash == hash && targets.is_for(slot, key);
         self.pieces[piece_of(hash)].find(hash, is_it).copied().unwrap_or_default()
     }
 
     /// A new slot is void until it points to something that has its key.
-    pub fn entry(&mut self, key: &[u8], targets: Targets) -> &mut Slot {
-        let hash = self.hash(key);
+    pub fn entry(&mut self, Digested(key, digest): Digested, targets: Targets) -> &mut Slot {
+        let hash = self.hash(digest);
         let piece = &mut self.pieces[piece_of(hash)];
         if piece.len() == piece.capacity() {
             piece.retain(|slot| targets.is_live(slot));
@@ -111,14 +114,15 @@ impl Slots {
         entry.or_insert(Slot { hash, ..Slot::default() }).into_mut()
     }
 
-    /// Makes a `change` to the slot whose locks are at `place`, and whose key has this `hash`.
+    /// Makes a `change` to the slot whose locks are at `place`, and whose key has this `digest`.
     pub fn change(
         &mut self,
-        hash: u64,
+        digest: KeyDigest,
         place: Place,
         targets: Targets,
         change: impl FnOnce(&mut Slot),
     ) {
+        let hash = self.hash(digest);
         let found = self.pieces[piece_of(hash)].find_entry(hash, |slot| slot.locks == Some(place));
         let Ok(mut entry) = found else { return };
         change(entry.get_mut());
@@ -145,15 +149,16 @@ mod tests {
         let write = LastWrite::of(Epoch(1), &[Stamp::default()], 0, &Write::Delete);
         let [a, b] = ["a", "b"].map(|key| writes.push(key, write));
         let targets = Targets(&Holders::default(), &writes);
+        let key = Digested::of("b");
         // No such pair can be found, so the slot of one key is given the hash of the other.
-        let rival = Slot { hash: slots.hash(b"b"), last_write: a, ..Slot::default() };
+        let rival = Slot { hash: slots.hash(key.1), last_write: a, ..Slot::default() };
         slots.pieces[piece_of(rival.hash)].insert_unique(rival.hash, rival, |slot| slot.hash);
 
-        assert_eq!(slots.get(b"b", targets).last_write, Position::default());
+        assert_eq!(slots.get(key, targets).last_write, Position::default());
         assert_eq!(
-            std::mem::replace(&mut slots.entry(b"b", targets).last_write, b),
+            std::mem::replace(&mut slots.entry(key, targets).last_write, b),
             Position::default()
         );
-        assert_eq!(slots.get(b"b", targets).last_write, b);
+        assert_eq!(slots.get(key, targets).last_write, b);
     }
 }

@@ -135,8 +135,7 @@ fn a_release_leaves_what_unlocking_each_part_and_noting_each_write_would() {
 
         let slice = Vec::from_iter(held.drain(..=draw(203, held.len() as u64) as usize));
         let [released, unlocked] = &mut tables;
-        let mut release =
-            Release::new(&released.hasher(), slice.iter().map(|(_, part, _)| &**part));
+        let mut release = Release::new(slice.iter().map(|(_, part, _)| &**part));
         let mut lasts = BTreeMap::new();
         for (commit, (ts, part, _)) in slice.iter().enumerate() {
             let written = part.items.iter().enumerate().filter(|(_, it)| it.write.is_some());
