@@ -54,7 +54,7 @@ mod upgrade;
 mod vote;
 
 pub use admit::{READER_JOBS, Stopwatch, most_undecided};
-pub use context::{DISK_FORMAT, PREVIOUS_DISK_FORMAT, Screen, Screened, Spare};
+pub use context::{DISK_FORMAT, Inbox, PREVIOUS_DISK_FORMAT, Screen, Spare};
 pub use io::{
     Change, Done, Durable, Effects, Event, Events, Job, Log, Mail, Newest, Plane, ROW_WORK_BYTES,
     RowChange, Rows, Scanned, Snapshot, SortedRows, Space, Store, StoreError, Visit,

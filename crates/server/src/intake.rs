@@ -8,7 +8,7 @@ use std::mem;
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::Timestamp;
-use ledgerline_replica::{Mail, Screen, Screened};
+use ledgerline_replica::{Inbox, Mail, Screen};
 use parking_lot::{Condvar, Mutex};
 
 use crate::clock::Clock;
@@ -22,8 +22,7 @@ pub(crate) const PILES: usize = 32;
 /// What has been read and screened since the voter last looked.
 #[derive(Default)]
 pub(crate) struct Batch {
-    pub messages: Messages,
-    pub screened: Screened,
+    pub messages: Inbox,
     /// The longest of the lanes' [laps](Mailbox::laps).
     pub delay: Duration,
 }
@@ -129,7 +128,7 @@ impl<I: Intercept> Intake<'_, I> {
     pub fn run(mut self) -> Result<(), ServerError> {
         let (_closer, mut clock) = (Closer(self.trays), Clock::default());
         let (mut timetable, mut alarm) = (Timetable::new(Instant::now()), Timestamp::NEVER);
-        let (mut read, mut awaited_collection, mut next) = (Messages::new(), 0, None);
+        let (mut read, mut awaited_collection, mut next) = (Inbox::default(), 0, None);
         let (mut laps, mut lap_began) = ([Duration::ZERO; 3], Instant::now());
         while self.write_all(timetable.due(next), &mut alarm, &mut clock) {
             let (began, mailbox) = (Instant::now(), self.mailbox.lock());
@@ -145,7 +144,7 @@ impl<I: Intercept> Intake<'_, I> {
                 false => self.lane.read_on()?,
             }
             self.lane.deliver(clock.now(), self.intercept, &mut read);
-            let screened = self.screen.check(read.iter().map(|(from, message)| (*from, message)));
+            self.screen.check(&mut read);
             laps = [laps[1], laps[2], mem::replace(&mut lap_began, Instant::now()).elapsed()];
             timetable.note_read(next, began, lap_began);
             let mut mailbox = self.mailbox.lock();
@@ -153,7 +152,6 @@ impl<I: Intercept> Intake<'_, I> {
             if !read.is_empty() {
                 awaited_collection = mailbox.collections + 1;
                 mailbox.batch.messages.append(&mut read);
-                mailbox.batch.screened.join(screened);
             }
             next = mailbox.next_collection;
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::RELEASING;
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
-use ledgerline_replica::Mail;
+use ledgerline_replica::{Inbox, Mail};
 use ledgerline_transport::{Event, Rejection, TransportError};
 use parking_lot::Mutex;
 
@@ -53,17 +53,18 @@ impl Lane {
         &mut self,
         now: Timestamp,
         intercept: &Mutex<impl Intercept>,
-        messages: &mut Messages,
+        messages: &mut Inbox,
     ) {
         if self.arrived.is_empty() {
             return;
         }
-        messages.reserve(self.arrived.len());
         let mut intercept = intercept.lock();
         for event in self.arrived.drain(..) {
             match event {
                 Event::Message(from, message) => {
-                    messages.extend(intercept.inbound(now, from, message).map(|it| (from, it)));
+                    if let Some(message) = intercept.inbound(now, from, message) {
+                        messages.push(from, message);
+                    }
                 }
                 Event::Up(replica) => {
                     tracing::debug!(%replica, "connected");
@@ -138,7 +139,7 @@ impl<I: Intercept> Network<I> {
         self.lanes[0].strangers.len() >= RELEASING
     }
 
-    pub fn deliver(&mut self, now: Timestamp, messages: &mut Messages) {
+    pub fn deliver(&mut self, now: Timestamp, messages: &mut Inbox) {
         self.lanes.iter_mut().for_each(|lane| lane.deliver(now, &self.intercept, messages));
     }
 

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::{Address, Message, Timestamp};
-use ledgerline_replica::{Recovery, Replica};
+use ledgerline_protocol::Timestamp;
+use ledgerline_replica::{Inbox, Recovery, Replica};
 use ledgerline_storage::RocksStore;
 
 /// A shorter one would cost a wake-up, and gather nothing.
@@ -14,7 +14,7 @@ const NEGLIGIBLE_REST: Duration = Duration::from_micros(500);
 pub struct Tick<'a> {
     pub now: Timestamp,
     /// They have passed the [`Intercept`](crate::Intercept).
-    pub messages: &'a [(Address, Message)],
+    pub messages: &'a Inbox,
 }
 
 /// Says when a replica ticks, and at what time. It is how a measurement records a replica's ticks, and plays them

@@ -107,7 +107,7 @@ pub(crate) fn side_by_side<T>(
         threads.into_iter().map(join).fold(Ok(()), Result::and).and(voted)
     });
     trays.clear(&mut network.lanes);
-    network.put_back(mailbox.into_inner().batch.messages);
+    network.put_back(mailbox.into_inner().batch.messages.to_messages());
     ended
 }
 
@@ -130,7 +130,7 @@ mod tests {
     use std::time::Duration;
 
     use ledgerline_protocol::{Address, Charter, Message, Reply, Request, Timestamp};
-    use ledgerline_replica::{Recovery, Replica};
+    use ledgerline_replica::{Inbox, Recovery, Replica};
     use ledgerline_samples::{TS, key, mac_keys, replica, signer, terms, verifier};
     use ledgerline_storage::RocksStore;
     use ledgerline_transport::bounds::{MESSAGE_CHARGE_BYTES, SHARE_BYTES};
@@ -215,7 +215,7 @@ mod tests {
                 stages.collect(&mut batch, Collection { at: Instant::now(), beat: READ_EVERY });
                 !batch.messages.is_empty()
             });
-            batch.messages.into_iter().for_each(|(from, message)| voter.receive(from, message));
+            voter.receive_all(&mut batch.messages);
             assert!(stages.commit(voter.step(TS).unwrap()));
             member.until(|is_answered| is_answered);
             Ok(())
@@ -342,7 +342,7 @@ mod tests {
         });
         let waiting = voted.unwrap();
         assert!(waiting < 2 * ONE_SHARE, "{waiting} messages");
-        let mut put_back = Messages::new();
+        let mut put_back = Inbox::default();
         network.deliver(TS, &mut put_back);
         assert_eq!(put_back.len(), waiting);
     }

@@ -326,7 +326,7 @@ impl Server {
         if self.wants_threads(began) && is_ordinary {
             let screens = network.lanes.iter().map(|_| life.replica.screen()).collect();
             side_by_side(network, log, screens, |it| self.vote(it, life, governed))?;
-            network.put_back(mem::take(&mut life.batch).messages);
+            network.put_back(mem::take(&mut life.batch).messages.to_messages());
         } else {
             self.pace.rest_until(next_round, false);
         }
@@ -378,11 +378,10 @@ impl Server {
     }
 
     fn step(&mut self, life: &mut Life, now: Timestamp) -> Result<Effects, ServerError> {
-        let Batch { messages, screened, delay } = &mut life.batch;
+        let Batch { messages, delay } = &mut life.batch;
         life.replica.note_intake_delay(mem::take(delay));
         self.pace.tick_began(Tick { now, messages }, &life.replica);
-        messages.drain(..).for_each(|(from, message)| life.replica.receive(from, message));
-        life.replica.receive_screened(mem::take(screened));
+        life.replica.receive_all(messages);
         if self.pace.awaits_jobs() {
             life.planes.wait();
         }

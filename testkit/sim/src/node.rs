@@ -10,7 +10,7 @@ use ledgerline_protocol::{
     Address, Charter, Levels, MacKeys, Message, Party, Peer, ReplicaId, Signer, Timestamp, Verifier,
 };
 use ledgerline_replica::{
-    Effects, Event, Log, Recovery, Replica, Revival, RevivalMark, Screen, Spare, StoreError,
+    Effects, Event, Inbox, Log, Recovery, Replica, Revival, RevivalMark, Screen, Spare, StoreError,
     founding_record,
 };
 
@@ -262,23 +262,24 @@ impl Node {
         // As a server does or does not, by how busy it is.
         let spare = [Spare::ForAllReads, Spare::Nothing, Spare::ForAllReads, Spare::ForLongReads];
         process.replica.spare(hardware.spare.unwrap_or(spare[self.id.seat.index() % spare.len()]));
-        if self.id.seat.index().is_multiple_of(2) {
-            let batch = process.inbox.iter().map(|(from, message)| (*from, message));
-            process.replica.receive_screened(process.screen.check(batch));
-            // Only now, so that one batch is screened under a charter that the replica has left behind.
-            if process.screen.charter().version() != process.replica.charter().version() {
-                process.screen = process.replica.screen();
-            }
-        }
         let said: usize = process.inbox.iter().map(|(_, message)| said_in(message)).sum();
         let readings = process.readings.load(Relaxed);
+        let mut inbox = Inbox::default();
         for (from, message) in process.inbox.drain(..) {
             let message = match &mut self.liar {
                 Some(liar) => liar.inbound(process.told, from, message),
                 None => Some(message),
             };
-            message.into_iter().for_each(|message| process.replica.receive(from, message));
+            message.into_iter().for_each(|message| inbox.push(from, message));
         }
+        if self.id.seat.index().is_multiple_of(2) {
+            process.screen.check(&mut inbox);
+            // Only now, so that one batch is screened under a charter that the replica has left behind.
+            if process.screen.charter().version() != process.replica.charter().version() {
+                process.screen = process.replica.screen();
+            }
+        }
+        process.replica.receive_all(&mut inbox);
         process.planes.take_due(now).for_each(|done| process.replica.receive_done(done));
         let mut effects = process.replica.step(process.told).inspect_err(|error| {
             self.failures += 1;

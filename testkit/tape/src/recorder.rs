@@ -195,7 +195,7 @@ impl Pace for Recorder {
         if usage.is_some() {
             self.next_sample = tick.now + replica.charter().timing().epoch() / SAMPLES_IN_AN_EPOCH;
         }
-        _ = self.notes.send(Note::Ticked(tick.now, tick.messages.to_vec(), usage));
+        _ = self.notes.send(Note::Ticked(tick.now, tick.messages.to_messages(), usage));
         meter::lap(RIG);
     }
 }

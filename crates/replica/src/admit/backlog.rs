@@ -14,14 +14,23 @@ use ledgerline_protocol::{Address, Header, MemberId, Part, ShardId, Stamp, Times
 
 use super::{quota_bytes, weight};
 use crate::safety::vote_rules::Validity;
+use crate::state::Word;
+
+/// What another thread has found out about a part, if it is the one that its header names.
+#[derive(Default)]
+pub(crate) struct ScreenedPart {
+    /// What rule 1 says of it.
+    pub validity: Option<Validity>,
+    /// What memory says of its rows, if it is valid.
+    pub word: Option<Word>,
+}
 
 pub(crate) struct Waiting {
     /// The connection that is to have the answer.
     pub from: Address,
     pub header: Header,
     pub part: Arc<Part>,
-    /// If the driver had checked it.
-    pub validity: Option<Validity>,
+    pub screened: ScreenedPart,
     /// By the shard's clock.
     pub came: Timestamp,
 }
@@ -175,7 +184,7 @@ mod tests {
                         Digest::default(),
                     ),
                     part: Arc::new(Part::new(Contents::default())),
-                    validity: None,
+                    screened: ScreenedPart::default(),
                     came: TS,
                 },
             );

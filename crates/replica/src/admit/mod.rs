@@ -43,7 +43,7 @@ use ledgerline_protocol::{
 
 use crate::safety::vote_rules::Validity;
 pub(crate) use allowance::{Allowance, Taken};
-pub(crate) use backlog::Waiting;
+pub(crate) use backlog::{ScreenedPart, Waiting};
 pub use limits::READER_JOBS;
 use limits::{
     BACKLOG_BYTES, CHANGE_WORK_BYTES, FEW_LOCKS, KEY_QUOTA_BYTES, LATE_ADD_GRACES, LOCKS_MET,

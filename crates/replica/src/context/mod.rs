@@ -5,6 +5,7 @@ mod dealing;
 mod format;
 mod freezes;
 mod guards;
+mod inbox;
 mod pulse;
 mod readers;
 mod screen;
@@ -32,9 +33,12 @@ use crate::state::{Ledger, Reach, Watermarks};
 pub(crate) use background::{Finding, PAGES_AT_ONCE, Strays};
 pub use format::{DISK_FORMAT, PREVIOUS_DISK_FORMAT};
 pub(crate) use guards::EPOCHS_IN_MEMORY;
+pub(crate) use inbox::Arrival;
+pub use inbox::Inbox;
 pub use readers::Spare;
 pub(crate) use readers::{Asker, Built, Errand, Length, MOST_ERRANDS, Report, Words};
-pub use screen::{Screen, Screened};
+pub use screen::Screen;
+pub(crate) use screen::Screened;
 use signatures::SignatureChecks;
 pub(crate) use signatures::{batch_bytes, bytes_of};
 
@@ -58,8 +62,6 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     pub clock: Timestamp,
     pub meter: Meter,
     pub peers: Peers,
-    /// What the driver has already checked of the tick's messages.
-    pub screened: Screened,
     pub effects: Effects,
     pub jobs: Jobs,
     pub readers: dealing::Readers,
@@ -115,7 +117,6 @@ impl<S: Store> Context<S> {
             now: Timestamp::default(),
             clock: Timestamp::default(),
             meter: Meter::default(),
-            screened: Screened::default(),
             effects: Effects::default(),
             jobs: Jobs::default(),
             readers: dealing::Readers::default(),

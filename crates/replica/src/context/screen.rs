@@ -6,17 +6,17 @@
 
 use std::sync::{Arc, Weak};
 
-use foldhash::HashMap;
 use ledgerline_protocol::{
-    Address, Batch, Charter, Header, MacKeys, Message, Part, Party, Peer, Relayed, ReplicaId,
-    Request, ShardId, Shown, Signature, SignedBatch, Stamp, Timestamp, Verified, Verifier,
+    Address, Charter, Header, MacKeys, Message, Part, Party, Peer, Relayed, ReplicaId, Request,
+    ShardId, Shown, Signature, SignedBatch, Timestamp, Verified, Verifier,
 };
 
-use super::Context;
-use super::signatures::{CheckedBatches, SignatureChecks};
+use super::signatures::{ArrivedBatch, SignatureChecks};
+use super::{Arrival, Context, Inbox};
+use crate::admit::ScreenedPart;
 use crate::io::{Event, Store};
 use crate::safety::vote_rules::Validity;
-use crate::state::{Claims, SealedRows, Word};
+use crate::state::{Claims, SealedRows};
 
 /// No quota has been asked yet, so a part with more items, or slow rules, is left until its author's has.
 const SCREENED_ITEMS: usize = 64;
@@ -31,15 +31,26 @@ pub struct Screen {
     rows: Weak<SealedRows>,
 }
 
-/// What was found in one batch.
-#[derive(Default)]
-pub struct Screened {
-    /// What rule 1 says of the parts that are the ones their headers name, and what memory says of the valid ones' rows.
-    validities: HashMap<Stamp, (Validity, Option<Word>)>,
+/// What was found in one message.
+pub(crate) enum Screened {
+    Nothing,
+    Part(ScreenedPart),
     /// What relayed MACs have shown, and under which version of the charter.
-    shown: HashMap<(Stamp, u32), Shown>,
-    batches: CheckedBatches,
-    pub(crate) verifications: u64,
+    Relayed(Shown, u32),
+}
+
+impl Screened {
+    pub fn part(self) -> ScreenedPart {
+        if let Screened::Part(part) = self { part } else { ScreenedPart::default() }
+    }
+
+    /// A longer chain may have retired the keys that showed it.
+    pub fn shown(self, charter: &Charter) -> Option<Shown> {
+        match self {
+            Screened::Relayed(shown, under) if under == charter.version() => Some(shown),
+            _ => None,
+        }
+    }
 }
 
 impl<S: Store + ?Sized> Context<S> {
@@ -55,40 +66,31 @@ impl<S: Store + ?Sized> Context<S> {
     /// Those of a tick's batches that are good, and within their senders' budgets.
     pub fn verify_batches(
         &mut self,
-        batches: &[(ReplicaId, Arc<Batch>)],
+        batches: &mut Vec<ArrivedBatch>,
     ) -> Vec<(ReplicaId, Verified<SignedBatch>)> {
-        let batches = batches.iter().map(|(peer, batch)| (*peer, batch));
-        let (checks, checked) = (&self.signature_checks, &mut self.screened.batches);
-        for _ in 0..checks.verify_batches(&mut self.verifier, batches.clone(), checked) {
+        for _ in 0..self.signature_checks.verify_batches(&mut self.verifier, &mut *batches) {
             self.events.note(Event::PeerThrottled);
         }
-        let take = |(peer, batch)| Some((peer, checked.take(peer, batch, &self.charter)?));
-        batches.filter_map(take).collect()
+        batches.drain(..).filter_map(|it| Some((it.peer, it.verified(&self.charter)?))).collect()
     }
 }
 
 impl Screen {
-    pub fn check<'a>(
-        &mut self,
-        batch: impl IntoIterator<Item = (Address, &'a Message)>,
-    ) -> Screened {
-        let (mut screened, mut batches) = (Screened::default(), Vec::new());
-        for (from, message) in batch {
-            match (from, message) {
-                (_, Message::Request(request)) => self.check_request(from, request, &mut screened),
-                (Address::Replica(peer), Message::Peer(message)) if peer.shard == self.shard() => {
-                    match &**message {
-                        Peer::Batch(batch) => batches.push((peer, batch)),
-                        other => self.expect_shown(peer, other),
-                    }
+    /// Notes what it finds beside each message.
+    pub fn check(&mut self, inbox: &mut Inbox) {
+        let (shard, before) = (self.shard(), self.verifier.verifications());
+        for Arrival { from, message, screened } in &mut inbox.arrivals {
+            match (*from, &*message) {
+                (from, Message::Request(request)) => *screened = self.check_request(from, request),
+                (Address::Replica(peer), Message::Peer(message)) if peer.shard == shard => {
+                    self.expect_shown(peer, message);
                 }
                 _ => {}
             }
         }
-        let before = self.verifier.verifications();
-        self.signature_checks.verify_batches(&mut self.verifier, batches, &mut screened.batches);
-        screened.verifications = self.verifier.verifications() - before;
-        screened
+        let batches = inbox.batches.iter_mut().filter(|it| it.peer.shard == shard);
+        self.signature_checks.verify_batches(&mut self.verifier, batches);
+        inbox.verifications += self.verifier.verifications() - before;
     }
 
     /// The chain of charters that it goes by. Once the replica has a longer one, it spares the tick little.
@@ -100,26 +102,30 @@ impl Screen {
         self.mac_keys.owner().shard
     }
 
-    fn check_request(&mut self, from: Address, request: &Request, screened: &mut Screened) {
+    fn check_request(&mut self, from: Address, request: &Request) -> Screened {
         match request {
             Request::Prepare { header, part } => {
-                let validity = self.validity(from, header, part);
-                let rows = validity.filter(Validity::is_valid).and_then(|_| self.rows.upgrade());
-                let word = rows.map(|rows| rows.glance(part.claims()));
-                screened.validities.extend(validity.map(|it| (header.stamp(), (it, word))));
+                Screened::Part(self.check_part(from, header, part))
             }
             Request::DecideRelayed { header, verdicts } => {
-                let about = (header.stamp(), self.charter().version());
                 let shown = Relayed::verify(verdicts, header, &self.mac_keys);
-                shown.into_iter().for_each(|shown| screened.keep(about, shown));
+                shown
+                    .map_or(Screened::Nothing, |it| Screened::Relayed(it, self.charter().version()))
             }
             Request::Decide { header, evidence } if header.touches(self.shard()) => {
                 for (shard, it) in evidence.signatures() {
                     self.expect(from.party(), (shard, header.ts()), it.signatures());
                 }
+                Screened::Nothing
             }
-            _ => {}
+            _ => Screened::Nothing,
         }
+    }
+
+    fn check_part(&self, from: Address, header: &Header, part: &Part) -> ScreenedPart {
+        let validity = self.validity(from, header, part);
+        let rows = validity.filter(Validity::is_valid).and_then(|_| self.rows.upgrade());
+        ScreenedPart { validity, word: rows.map(|rows| rows.glance(part.claims())) }
     }
 
     fn expect_shown(&mut self, peer: ReplicaId, message: &Peer) {
@@ -157,42 +163,11 @@ impl Screen {
     }
 }
 
-impl Screened {
-    pub fn join(&mut self, other: Screened) {
-        self.validities.extend(other.validities);
-        self.batches.join(other.batches);
-        self.verifications += other.verifications;
-        other.shown.into_iter().for_each(|(about, shown)| self.keep(about, shown));
-    }
-
-    /// Anyone can show less than the author has, and must not put that in its place.
-    fn keep(&mut self, about: (Stamp, u32), shown: Shown) {
-        match (self.shown.get_mut(&about), shown) {
-            (Some(Shown::Outcome(_)), _) => {}
-            (Some(Shown::Approvals(kept)), Shown::Approvals(more)) => kept.join(&more),
-            (_, shown) => _ = self.shown.insert(about, shown),
-        }
-    }
-
-    /// On the part that `header` names.
-    pub(crate) fn validity(&self, header: &Header) -> Option<Validity> {
-        self.validities.get(&header.stamp()).map(|(validity, _)| *validity)
-    }
-
-    pub(crate) fn word(&self, header: &Header) -> Option<Word> {
-        self.validities.get(&header.stamp())?.1
-    }
-
-    /// It is given once, since other messages on that transaction may show more. A longer chain may have
-    /// retired the keys that showed it.
-    pub(crate) fn shown(&mut self, header: &Header, charter: &Charter) -> Option<Shown> {
-        self.shown.remove(&(header.stamp(), charter.version()))
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Evidence, MemberId, Position, RelayedAck, Seat, Statement, Verdict};
+    use ledgerline_protocol::{
+        Batch, Evidence, MemberId, Position, RelayedAck, Seat, Statement, Verdict,
+    };
     use ledgerline_samples::{
         TS, amendment, charter, mac_keys, next_terms, payment, proposal, replica, signed, signer,
         verifier, viewpoint,
@@ -213,6 +188,17 @@ mod tests {
         Screen { verifier: verifier.fork(), mac_keys, signature_checks, rows: Weak::new() }
     }
 
+    fn checked(screen: &mut Screen, from: Address, messages: Vec<Message>) -> Inbox {
+        let mut inbox = Inbox::default();
+        messages.into_iter().for_each(|message| inbox.push(from, message));
+        screen.check(&mut inbox);
+        inbox
+    }
+
+    fn found(screen: &mut Screen, from: Address, request: Request) -> Screened {
+        checked(screen, from, vec![request.into()]).arrivals.remove(0).screened
+    }
+
     /// As it comes off the wire.
     fn batch_of(peer: ReplicaId, sequence: u64) -> Arc<Batch> {
         let position = Position { start: viewpoint().start_of(peer.seat), sequence };
@@ -224,14 +210,15 @@ mod tests {
     fn a_batch_counts_only_as_its_signers_and_under_the_charter_that_it_was_checked_by() {
         let [me, peer, other] = [0, 1, 2].map(|seat| replica(0, seat));
         let (batch, mut screen) = (batch_of(peer, 1), screen_of(me));
-        let message = Peer::Batch(batch.clone()).into();
-        let mut checked = |from: ReplicaId| screen.check([(from.into(), &message)]).batches;
+        let mut counts = |from: ReplicaId, charter| {
+            let mut inbox =
+                checked(&mut screen, from.into(), vec![Peer::Batch(batch.clone()).into()]);
+            inbox.batches.remove(0).verified(charter).is_some()
+        };
         let longer = charter().amended(amendment(proposal(next_terms()))).unwrap();
-        assert!(checked(peer).take(peer, &batch, charter()).is_some());
-        assert!(checked(peer).take(peer, &batch, &longer).is_none());
-        assert!(checked(peer).take(peer, &batch_of(peer, 2), charter()).is_none());
-        assert!(checked(peer).take(other, &batch, charter()).is_none());
-        assert!(checked(other).take(other, &batch, charter()).is_none());
+        assert!(counts(peer, charter()));
+        assert!(!counts(peer, &longer));
+        assert!(!counts(other, charter()));
     }
 
     #[test]
@@ -240,7 +227,7 @@ mod tests {
         let spent = [0, 1, 2].map(|thread: u64| {
             let batch = |it| Peer::Batch(batch_of(peer, 300 * thread + it)).into();
             let flood: Vec<Message> = (0..300).map(batch).collect();
-            fork(&first).check(flood.iter().map(|it| (peer.into(), it))).verifications
+            checked(&mut fork(&first), peer.into(), flood).verifications
         });
         assert_eq!(spent, [300, 200, 0]);
     }
@@ -258,7 +245,7 @@ mod tests {
         let flood: Vec<Message> = (0..50).map(decide).collect();
         let mut tick = screen_of(shard.replica(Seat::wrapping(0)));
         let from = Address::Member { member: header.author(), connection: 0 };
-        assert_eq!(fork(&tick).check(flood.iter().map(|it| (from, it))).verifications, 100);
+        assert_eq!(checked(&mut fork(&tick), from, flood).verifications, 100);
         let spent = [0, 49].map(|round| {
             evidence(round).verify(&header, &mut tick.verifier).unwrap();
             tick.verifier.verifications()
@@ -281,15 +268,15 @@ mod tests {
         };
         let acks = theirs.replicas().map(ack).collect();
         let verdicts = vec![Relayed { shard: theirs, round: 0, acks }];
-        let decide = Request::DecideRelayed { header: header.clone(), verdicts }.into();
+        let decide = Request::DecideRelayed { header: header.clone(), verdicts };
         let screened = |seat| {
             let me = ours.replica(Seat::wrapping(seat));
-            screen_of(me).check([(Address::Replica(me), &decide)])
+            found(&mut screen_of(me), me.into(), decide.clone())
         };
         let longer = charter().amended(amendment(proposal(next_terms()))).unwrap();
-        assert!(screened(0).shown(&header, charter()).is_some());
-        assert!(screened(0).shown(&header, &longer).is_none());
-        assert!(screened(1).shown(&header, charter()).is_none());
+        assert!(screened(0).shown(charter()).is_some());
+        assert!(screened(0).shown(&longer).is_none());
+        assert!(screened(1).shown(charter()).is_none());
     }
 
     #[test]
@@ -299,11 +286,11 @@ mod tests {
         let mut screen = screen_of(shard.replica(Seat::wrapping(0)));
         let mut screened = |member, part: &Arc<Part>| {
             let prepare = Request::Prepare { header: header.clone(), part: part.clone() };
-            screen.check([(Address::Member { member, connection: 0 }, &prepare.into())])
+            found(&mut screen, Address::Member { member, connection: 0 }, prepare).part()
         };
         let (author, stranger) = (header.author(), MemberId(header.author().0 + 1));
-        assert!(screened(author, named).validity(&header).is_some());
-        assert!(screened(author, other).validity(&header).is_none());
-        assert!(screened(stranger, named).validity(&header).is_none());
+        assert!(screened(author, named).validity.is_some());
+        assert!(screened(author, other).validity.is_none());
+        assert!(screened(stranger, named).validity.is_none());
     }
 }

@@ -3,7 +3,6 @@
 //! Each budget is asked before anything is hashed or verified. They go by the time of the last tick, since a thread
 //! that reads has no clock of the replica's. What such a thread leaves for want of budget, the tick looks at again.
 
-use std::collections::hash_map::Entry;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use foldhash::HashMap;
@@ -50,20 +49,25 @@ pub(crate) struct SignatureChecks {
     pub own: OwnBatches,
 }
 
-/// The batches that have been paid for and verified, by their addresses.
-#[derive(Default)]
-pub(crate) struct CheckedBatches(HashMap<(Seat, usize), CheckedBatch>);
-
-struct CheckedBatch {
-    /// This keeps its address from being used again.
-    _batch: Arc<Batch>,
-    /// The version of the charter. A longer chain may have retired the key, or may be the one that it was signed under.
-    under: u32,
+/// A batch as a replica has sent it.
+pub(crate) struct ArrivedBatch {
+    pub peer: ReplicaId,
+    pub batch: Arc<Batch>,
+    /// The version of the charter under which it was paid for and verified. A longer chain may have retired the key,
+    /// or may be the one that it was signed under.
+    checked_under: Option<u32>,
     signed: Option<Verified<SignedBatch>>,
 }
 
-fn address(peer: ReplicaId, batch: &Arc<Batch>) -> (Seat, usize) {
-    (peer.seat, Arc::as_ptr(batch).addr())
+impl ArrivedBatch {
+    pub fn new(peer: ReplicaId, batch: Arc<Batch>) -> ArrivedBatch {
+        ArrivedBatch { peer, batch, checked_under: None, signed: None }
+    }
+
+    /// If it was found good under this `charter`.
+    pub fn verified(self, charter: &Charter) -> Option<Verified<SignedBatch>> {
+        self.signed.filter(|_| self.checked_under == Some(charter.version()))
+    }
 }
 
 impl SignatureChecks {
@@ -82,34 +86,29 @@ impl SignatureChecks {
             && bytes[peer].spend(BYTES, batch_bytes(batch) as u64, *now)
     }
 
-    /// Adds to `checked` the batches of our shard's replicas that it lacks, and says how many were beyond their
+    /// Verifies those `batches` of our shard's replicas that have yet to be, and says how many were beyond their
     /// senders' budgets. They are verified together, and with all else that the `verifier` expects.
     pub fn verify_batches<'a>(
         &self,
         verifier: &mut Verifier,
-        batches: impl IntoIterator<Item = (ReplicaId, &'a Arc<Batch>)>,
-        checked: &mut CheckedBatches,
+        batches: impl IntoIterator<Item = &'a mut ArrivedBatch>,
     ) -> usize {
-        let (under, mut hashed, mut unpaid) = (verifier.charter().version(), Vec::new(), 0);
-        for (peer, batch) in batches {
-            let place = checked.0.entry(address(peer, batch));
-            if matches!(&place, Entry::Occupied(it) if it.get().under == under) {
-                continue;
-            }
+        let (under, mut hashed, mut unpaid) = (Some(verifier.charter().version()), Vec::new(), 0);
+        for arrived in batches.into_iter().filter(|it| it.checked_under != under) {
+            let (peer, batch) = (arrived.peer, &arrived.batch);
             if !self.pay_for_batch(peer.seat, batch) {
                 unpaid += 1;
                 continue;
             }
-            place.insert_entry(CheckedBatch { _batch: batch.clone(), under, signed: None });
             let signed =
                 self.own.take(batch).unwrap_or_else(|| SignedBatch::new(peer.seat, batch.clone()));
             signed.expect(peer, verifier);
-            hashed.push((peer, signed));
+            hashed.push((arrived, signed));
         }
         verifier.verify_expected();
-        for (peer, signed) in hashed {
-            let place = checked.0.get_mut(&address(peer, signed.batch()));
-            place.expect("it was put there above").signed = signed.verify(peer, verifier).ok();
+        for (arrived, signed) in hashed {
+            arrived.signed = signed.verify(arrived.peer, verifier).ok();
+            arrived.checked_under = under;
         }
         unpaid
     }
@@ -136,21 +135,5 @@ impl SignatureChecks {
         let Buckets { now, own_evidence, all_evidence, .. } = &mut *self.buckets();
         own_evidence.entry(sender).or_default().spend(OWN_EVIDENCE, 1, *now)
             && all_evidence.spend(ALL_EVIDENCE, 1, *now)
-    }
-}
-
-impl CheckedBatches {
-    pub fn join(&mut self, other: CheckedBatches) {
-        self.0.extend(other.0);
-    }
-
-    /// The very `batch` that `peer` sent, if it was found good under this `charter`.
-    pub fn take(
-        &mut self,
-        peer: ReplicaId,
-        batch: &Arc<Batch>,
-        charter: &Charter,
-    ) -> Option<Verified<SignedBatch>> {
-        self.0.remove(&address(peer, batch)).filter(|it| it.under == charter.version())?.signed
     }
 }

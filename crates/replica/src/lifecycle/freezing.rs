@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 };
 
 use crate::admit::Work;
-use crate::context::Context;
+use crate::context::{Arrival, Context};
 
 /// A start takes longer than this twice over, so it has asked several times before it votes.
 const SPREAD_EVERY: Duration = Duration::from_millis(500);
@@ -56,8 +56,8 @@ pub(super) fn take(cx: &mut Context, from: Party, revocations: &[Revocation]) ->
 
 impl Freezer {
     /// Before any queue or budget, all of which a thief shares with the member. The transport bounds couriers.
-    pub fn take_from_couriers(&mut self, cx: &mut Context, inbox: &mut Vec<(Address, Message)>) {
-        inbox.retain(|(from, message)| {
+    pub fn take_from_couriers(&mut self, cx: &mut Context, inbox: &mut Vec<Arrival>) {
+        inbox.retain(|Arrival { from, message, .. }| {
             let Message::Request(Request::Freeze(revocation)) = message else { return true };
             self.hear(cx, from.party(), &[**revocation]);
             let member = cx.charter.member_from(cx.now, &revocation.key);

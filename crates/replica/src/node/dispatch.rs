@@ -8,7 +8,7 @@ use ledgerline_protocol::{
 use super::{Replica, lap};
 use crate::admit::{SHIFTS_WAITED, Work};
 use crate::agree::equivocation;
-use crate::context::Context;
+use crate::context::{Arrival, Context, Inbox, Screened};
 use crate::io::{Event, Store};
 use crate::lifecycle::Freezer;
 use crate::read::CheckRequest;
@@ -22,20 +22,20 @@ impl<S: Store> Replica<S> {
     pub(super) fn handle_inbox(&mut self) {
         let mut inbox = std::mem::take(&mut self.inbox);
         for old_key in self.lifecycle.overstaying(&self.cx) {
-            inbox.retain(|(from, _)| *from != old_key.into());
+            inbox.drop_from(old_key.into());
         }
-        self.freezer.take_from_couriers(&mut self.cx, &mut inbox);
+        self.freezer.take_from_couriers(&mut self.cx, &mut inbox.arrivals);
         let batches = self.take_batches(&mut inbox);
         lap(&mut self.laps, "verifying batches");
-        self.table.warm_for(&self.cx, inbox.iter().map(|(_, message)| message));
-        self.cx.effects.expect(inbox.len());
+        self.table.warm_for(&self.cx, inbox.arrivals.iter().map(|it| &it.message));
+        self.cx.effects.expect(inbox.arrivals.len());
         if !self.messages.is_empty() {
-            self.take_latest_beacons(&mut inbox);
+            self.take_latest_beacons(&mut inbox.arrivals);
         }
         self.drop_outdated();
-        let mut arrived = inbox.drain(..).map(|(from, message)| (from.party(), (from, message)));
-        while let Some((from, message)) = self.cx.next_job(&mut self.messages, &mut arrived) {
-            self.meter_forgeries(from, message);
+        let mut arrived = inbox.arrivals.drain(..).map(|it| (it.from.party(), it));
+        while let Some(arrival) = self.cx.next_job(&mut self.messages, &mut arrived) {
+            self.meter_forgeries(arrival);
         }
         drop(arrived);
         self.inbox = inbox;
@@ -51,40 +51,34 @@ impl<S: Store> Replica<S> {
 
     /// Keeps our lease by all that peers have sent, and verifies their batches. Those have budgets of their own, and are never
     /// put off: they end the transactions that a backlog is waiting for.
-    fn take_batches(
-        &mut self,
-        inbox: &mut Vec<(Address, Message)>,
-    ) -> Vec<(ReplicaId, Verified<SignedBatch>)> {
+    fn take_batches(&mut self, inbox: &mut Inbox) -> Vec<(ReplicaId, Verified<SignedBatch>)> {
         let cx = &mut self.cx;
-        let mut batches = Vec::new();
-        inbox.retain(|(from, message)| {
-            let (Address::Replica(peer), Message::Peer(message)) = (from, message) else {
-                return true;
-            };
-            let is_peer = peer.shard == cx.me.shard && !cx.has_lost_links();
-            if is_peer && *peer != cx.me {
+        let (me, has_lost_links) = (cx.me, cx.has_lost_links());
+        let is_peer = |it: &ReplicaId| it.shard == me.shard && !has_lost_links;
+        let speakers = inbox.arrivals.iter().filter_map(|it| match (it.from, &it.message) {
+            (Address::Replica(peer), Message::Peer(_)) => Some(peer),
+            _ => None,
+        });
+        for peer in speakers.chain(inbox.batches.iter().map(|it| it.peer)) {
+            if is_peer(&peer) && peer != me {
                 cx.gate.lease.hear(peer.seat, cx.now);
             }
-            let Peer::Batch(batch) = &**message else { return true };
-            if is_peer {
-                batches.push((*peer, batch.clone()));
-            }
-            false
-        });
-        let mut batches = cx.verify_batches(&batches);
+        }
+        inbox.batches.retain(|it| is_peer(&it.peer));
+        let mut batches = cx.verify_batches(&mut inbox.batches);
         batches.retain(|(peer, batch)| lifecycle::on_batch(cx, *peer, batch));
         batches
     }
 
     /// Before all that has been put off, since the shard's clock stands still without them.
-    fn take_latest_beacons(&mut self, inbox: &mut Vec<(Address, Message)>) {
+    fn take_latest_beacons(&mut self, inbox: &mut Vec<Arrival>) {
         for peer in self.cx.me.peers() {
-            let latest = inbox.iter().rposition(|(from, message)| {
+            let latest = inbox.iter().rposition(|Arrival { from, message, .. }| {
                 *from == peer.into()
                     && matches!(message, Message::Peer(it) if matches!(**it, Peer::Beacon(_)))
             });
-            if let Some((from, message)) = latest.map(|place| inbox.remove(place)) {
-                self.meter_forgeries(from, message);
+            if let Some(arrival) = latest.map(|place| inbox.remove(place)) {
+                self.meter_forgeries(arrival);
             }
         }
     }
@@ -114,13 +108,14 @@ impl<S: Store> Replica<S> {
     }
 
     /// A bad signature is free to make and costly to find out, and no honest party sends one.
-    fn meter_forgeries(&mut self, from: Address, message: Message) {
+    fn meter_forgeries(&mut self, arrival: Arrival) {
+        let from = arrival.from;
         if self.cx.policy.may(from.party(), Work::Forgery, self.cx.now) {
             let failures = self.cx.verifier.failures();
-            if self.table.may_restore_for(&self.cx, &message) {
-                self.meter_restoring(from, message);
+            if self.table.may_restore_for(&self.cx, &arrival.message) {
+                self.meter_restoring(arrival);
             } else {
-                self.on_message(from, message);
+                self.on_message(arrival);
             }
             let forgeries = self.cx.verifier.failures() - failures;
             self.cx.policy.spend(from.party(), Work::Forgery, forgeries as usize, self.cx.now);
@@ -128,17 +123,18 @@ impl<S: Store> Replica<S> {
     }
 
     /// A question of a few bytes can bring back a part of megabytes.
-    fn meter_restoring(&mut self, from: Address, message: Message) {
+    fn meter_restoring(&mut self, arrival: Arrival) {
+        let from = arrival.from;
         if self.cx.may_ask_for_work(from.party()) {
             let before = self.table.restored_bytes();
-            self.on_message(from, message);
+            self.on_message(arrival);
             self.cx.spend_work(from.party(), self.table.restored_bytes() - before);
         }
     }
 
-    fn on_message(&mut self, from: Address, message: Message) {
+    fn on_message(&mut self, Arrival { from, message, screened }: Arrival) {
         match (from, message) {
-            (_, Message::Request(request)) => self.on_request(from, request),
+            (_, Message::Request(request)) => self.on_request(from, request, screened),
             (Address::Replica(_), Message::Reply(Reply::NewestSeal { seal: Some(seal), .. })) => {
                 self.epochs.on_foreign_seal(&mut self.cx, *seal);
             }
@@ -160,7 +156,7 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    fn on_request(&mut self, from: Address, request: Request) {
+    fn on_request(&mut self, from: Address, request: Request, screened: Screened) {
         let Replica { cx, table, resolver, reads, syncer, .. } = self;
         if let (Address::Member { member, .. }, Some(tag)) = (from, request.reading())
             && let Err(refusal) = cx.require_unfrozen_reader(member)
@@ -178,7 +174,7 @@ impl<S: Store> Replica<S> {
                 cx.events.note(Event::PartArrived);
                 reads.note_part(from, header.ts(), &part);
                 self.guarded(from, &header, |cx, table| {
-                    resolve::on_prepare(cx, table, from, &header, part)
+                    resolve::on_prepare(cx, table, from, &header, part, screened.part())
                 })
             }
             Request::Inquire { header } => self
@@ -204,7 +200,8 @@ impl<S: Store> Replica<S> {
                 return resolver.on_decide(cx, table, from, &header, &evidence);
             }
             Request::DecideRelayed { header, verdicts } => {
-                return resolver.on_decide_relayed(cx, table, from, &header, &verdicts);
+                let shown = screened.shown(&cx.charter);
+                return resolver.on_decide_relayed(cx, table, from, &header, &verdicts, shown);
             }
             Request::Amendment { version } => {
                 return lifecycle::on_want_amendment(cx, from, version);

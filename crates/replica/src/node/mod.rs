@@ -14,7 +14,7 @@ use ledgerline_protocol::{
 
 use crate::admit::Scheduler;
 use crate::agree::{Agreement, equivocation};
-use crate::context::{Context, Finding, Screen, Screened, Spare};
+use crate::context::{Arrival, Context, Finding, Inbox, Screen, Spare};
 use crate::epoch::{self, Epochs};
 use crate::io::{Done, Effects, Event, Events, Job, Store, StoreError, WalRecord};
 use crate::lifecycle::{Freezer, Lifecycle, Revival};
@@ -31,8 +31,8 @@ pub type Laps = Box<dyn FnMut(&'static str) + Send>;
 
 /// One replica of one shard. See the [crate] for how to drive it.
 pub struct Replica<S> {
-    inbox: Vec<(Address, Message)>,
-    messages: Scheduler<(Address, Message)>,
+    inbox: Inbox,
+    messages: Scheduler<Arrival>,
     /// The versions of the charter that admitted the members, and the replicas, whose messages wait there.
     admitted_by: [u32; 2],
     /// By the stopwatch.
@@ -65,7 +65,7 @@ fn lap(laps: &mut Option<Laps>, stage: &'static str) {
 impl<S: Store> Replica<S> {
     fn new(cx: Context<S>, seed: u64) -> Replica<S> {
         Replica {
-            inbox: Vec::new(),
+            inbox: Inbox::default(),
             messages: Scheduler::default(),
             admitted_by: [0; 2],
             last_tick_ended: Duration::ZERO,
@@ -86,7 +86,7 @@ impl<S: Store> Replica<S> {
 
     /// Queues a message for the next [`step`](Self::step).
     pub fn receive(&mut self, from: Address, message: Message) {
-        self.inbox.push((from, message));
+        self.inbox.push(from, message);
     }
 
     /// Gives the next [`step`](Self::step) the result of a job. One from another start is ignored.
@@ -105,10 +105,11 @@ impl<S: Store> Replica<S> {
         self.cx.screen()
     }
 
-    /// Spares the next [`step`](Self::step) the checks that our [`screen`](Self::screen) has made.
-    pub fn receive_screened(&mut self, screened: Screened) {
-        self.cx.screened_verifications += screened.verifications;
-        self.cx.screened = screened;
+    /// Empties an `inbox` into the next [`step`](Self::step), which is spared the checks that our
+    /// [`screen`](Self::screen) has made of it.
+    pub fn receive_all(&mut self, inbox: &mut Inbox) {
+        self.cx.screened_verifications += std::mem::take(&mut inbox.verifications);
+        self.inbox.append(inbox);
     }
 
     /// Says how long messages wait for the driver's other threads, which members are then told.
@@ -130,10 +131,9 @@ impl<S: Store> Replica<S> {
         let messages = self.inbox.len();
         let began = self.cx.meter.read_stopwatch();
         self.messages.make_up_for(began.saturating_sub(self.last_tick_ended));
-        self.cx.policy.delays.note_senders(self.inbox.iter().map(|(from, _)| *from), self.cx.now);
+        self.cx.policy.delays.note_senders(self.inbox.senders(), self.cx.now);
         self.cx.collect_errands();
         self.handle_inbox();
-        self.cx.screened = Screened::default();
         self.freezer.spread(&mut self.cx);
         self.beat();
         lap(&mut self.laps, "upkeep");

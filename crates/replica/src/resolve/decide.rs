@@ -73,11 +73,11 @@ impl Resolver {
         from: Address,
         header: &Header,
         verdicts: &[Relayed],
+        screened: Option<Shown>,
     ) {
         if !wants_outcome(cx, table, header) {
             return;
         }
-        let screened = cx.screened.shown(header, &cx.charter);
         match screened.map_or_else(|| Relayed::verify(verdicts, header, &cx.mac_keys), Ok) {
             Ok(shown) => {
                 let claim = shown.outcome().map_or(Decision::Commit, |it| it.decision());

@@ -189,7 +189,9 @@ impl Resolver {
         cx.events.note(Event::PartFetched);
         if table.load(cx, stamp).is_some_and(|handle| needs_part(&table[handle])) {
             // If its author's limits refuse it, the shard's verdict will bring it all the same.
-            if vote::take_part(cx, table, header, part, OverQuota::Refuse).is_err() {
+            if vote::take_part(cx, table, header, part, Default::default(), OverQuota::Refuse)
+                .is_err()
+            {
                 let handle = table.load_or_add(cx, header);
                 table[handle].wants_part = false;
             }

@@ -17,7 +17,7 @@ use ledgerline_protocol::{
     Address, Charter, Decision, Header, Part, Reason, Refusal, Reply, Stamp,
 };
 
-use crate::admit::{Ending, Waiting};
+use crate::admit::{Ending, ScreenedPart, Waiting};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::finality::Decided;
@@ -41,8 +41,10 @@ pub(crate) fn on_prepare(
     from: Address,
     header: &Header,
     part: Arc<Part>,
+    screened: ScreenedPart,
 ) -> Result<(), Refusal> {
-    if let Some(handle) = vote::on_prepare(cx, table, from, header, part, OverQuota::Queue(from))? {
+    let over_quota = OverQuota::Queue(from);
+    if let Some(handle) = vote::on_prepare(cx, table, from, header, part, screened, over_quota)? {
         answer(cx, table, handle, from);
     }
     Ok(())
@@ -52,11 +54,11 @@ pub(crate) fn on_prepare(
 pub(crate) fn on_dequeued(
     cx: &mut Context,
     table: &mut Table,
-    Waiting { from, header, part, validity, .. }: Waiting,
+    Waiting { from, header, part, screened, .. }: Waiting,
 ) -> Result<(), Refusal> {
-    if let Some(handle) = vote::on_prepare(cx, table, from, &header, part, OverQuota::Refuse)? {
-        let pending = &mut table[handle].pending;
-        pending.validity = pending.validity.or(validity);
+    if let Some(handle) =
+        vote::on_prepare(cx, table, from, &header, part, screened, OverQuota::Refuse)?
+    {
         answer(cx, table, handle, from);
     }
     Ok(())

@@ -6,7 +6,7 @@ use ledgerline_protocol::{Header, Part, Proposal, Reason, Refusal};
 
 use super::{Case, OverQuota, waiting};
 use crate::admit::{
-    Objection, STEP_WORK_BYTES, Usage, Waiting, is_usual_change, validity_work_bytes,
+    Objection, STEP_WORK_BYTES, ScreenedPart, Usage, Waiting, is_usual_change, validity_work_bytes,
 };
 use crate::context::Context;
 use crate::io::Event;
@@ -17,7 +17,7 @@ use crate::table::{Pending, Table};
 pub(super) fn take_in(
     cx: &mut Context,
     header: &Header,
-    part: &Arc<Part>,
+    (part, screened): (&Arc<Part>, &mut ScreenedPart),
     over_quota: OverQuota,
 ) -> Result<Option<Usage>, Refusal> {
     let is_behind =
@@ -26,8 +26,8 @@ pub(super) fn take_in(
         return Ok(Some(usage));
     }
     if let OverQuota::Queue(from) = over_quota {
-        let (validity, came) = (cx.screened.validity(header), cx.clock);
-        let waiting = Waiting { from, header: header.clone(), part: part.clone(), validity, came };
+        let (screened, came) = (std::mem::take(screened), cx.clock);
+        let waiting = Waiting { from, header: header.clone(), part: part.clone(), screened, came };
         if cx.policy.enqueue(waiting, cx.now) {
             cx.events.note(Event::PartQueued);
             return Ok(None);

@@ -17,7 +17,9 @@ use ledgerline_protocol::{
     Address, Decision, Header, Part, Party, Reason, Refusal, Stamp, Timestamp,
 };
 
-use crate::admit::{Objection, SMALL_PART_BYTES, Scheduler, TRANSACTION_BYTES, Work, weight};
+use crate::admit::{
+    Objection, SMALL_PART_BYTES, Scheduler, ScreenedPart, TRANSACTION_BYTES, Work, weight,
+};
 use crate::context::{Context, Words};
 use crate::io::Event;
 use crate::safety::vote_rules::{self, Ballot, Lock, Ruling};
@@ -58,6 +60,7 @@ pub(crate) fn on_prepare(
     from: Address,
     header: &Header,
     part: Arc<Part>,
+    screened: ScreenedPart,
     over_quota: OverQuota,
 ) -> Result<Option<Handle>, Refusal> {
     // The author's connection stands in for its signature.
@@ -70,7 +73,7 @@ pub(crate) fn on_prepare(
     {
         return Err(Refusal::Invalid);
     }
-    take_part(cx, table, header, part, over_quota)
+    take_part(cx, table, header, part, screened, over_quota)
 }
 
 /// Takes the part that `header` names for our shard. Its author sent it, to us or to an honest peer.
@@ -79,6 +82,7 @@ pub(crate) fn take_part(
     table: &mut Table,
     header: &Header,
     part: Arc<Part>,
+    mut screened: ScreenedPart,
     over_quota: OverQuota,
 ) -> Result<Option<Handle>, Refusal> {
     let is_new = |table: &Table| table.get(header.stamp()).is_none_or(|it| it.part.is_none());
@@ -102,13 +106,15 @@ pub(crate) fn take_part(
         }
         return Ok(Some(handle));
     }
-    let Some(usage) = admission::take_in(cx, header, &part, over_quota)? else { return Ok(None) };
+    let Some(usage) = admission::take_in(cx, header, (&part, &mut screened), over_quota)? else {
+        return Ok(None);
+    };
     let handle = table.load_or_add(cx, header);
     table.keep_part(cx, handle, part.clone());
     let pending = &mut table[handle].pending;
-    (pending.usage, pending.validity) = (usage, cx.screened.validity(header));
+    (pending.usage, pending.validity) = (usage, screened.validity);
     (pending.was_taken_in, pending.is_unvoted) = (true, true);
-    pending.fetching.words.keys = cx.screened.word(header);
+    pending.fetching.words.keys = screened.word;
     fetching::begin_early(cx, &mut pending.fetching, header, &part);
     table.to_vote.insert(header.stamp());
     Ok(Some(handle))
