@@ -109,12 +109,14 @@ impl Scope<'_> {
     }
 
     /// Whether a valid key is in the scope and `member` may read it. This runs on every key that an
-    /// epoch wrote, so it neither hashes nor allocates.
+    /// epoch wrote, so it neither hashes nor allocates. The prefix is compared last, so that the time which another's
+    /// key takes does not show whether it has that prefix.
     pub fn shows(&self, key: &str, member: &MemberTerms) -> bool {
-        let rest = key.strip_prefix(self.prefix);
-        if !rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
-            return false;
-        }
-        Segments::of(key).is_ok_and(|segments| self.table.may_read(&segments, member))
+        let is_under = |prefix| {
+            key.strip_prefix(prefix).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+        };
+        is_under(self.prefix.split('/').next().unwrap_or_default())
+            && Segments::of(key).is_ok_and(|segments| self.table.may_read(&segments, member))
+            && is_under(self.prefix)
     }
 }

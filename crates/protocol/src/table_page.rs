@@ -122,12 +122,17 @@ impl Sight<'_> {
         self.scope.shows(key, self.member)
     }
 
-    /// All that it shows lies between these.
+    /// All that it shows lies between these. If the segment after the prefix must name the member, nothing else does.
     pub fn bounds(&self) -> Range<String> {
         let Scope { prefix, table, .. } = self.scope;
+        let next = Some(prefix.split('/').count());
+        let prefix = match self.readable.0.iter().all(|place| *place == next) {
+            true => format!("{prefix}/{}", self.member.name),
+            false => prefix.into(),
+        };
         match prefix.split('/').count() == table.segments() {
-            true => prefix.into()..format!("{prefix}\0"),
-            false => format!("{prefix}/")..past(prefix),
+            true => prefix.clone()..format!("{prefix}\0"),
+            false => format!("{prefix}/")..past(&prefix),
         }
     }
 

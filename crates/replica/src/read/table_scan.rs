@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Charter, Digest, Entry, Epoch, MemberId, Owned, Sight, TablePage, TableQuery, TableRow,
+    Charter, Digest, Entry, Epoch, Key, MemberId, Owned, Sight, TablePage, TableQuery, TableRow,
     decode_stored, limits,
 };
 
@@ -15,7 +15,7 @@ use crate::state::schema::{self, Stored};
 const STRIDE_BYTES: usize = 4 << 20;
 
 /// A stride costs up to this much more than it has read, by a secret draw. A member can tell how many strides a search
-/// took, and what it was charged. If those were exact, it could find another's key by moving `after` across it.
+/// took, and what it was charged. If those were exact, it could find another's key by moving one of its own across it.
 const BLUR_BYTES: u64 = 256 << 10;
 
 /// After so many rows that are not for the asker, it is worth seeking past the rest of their run. That costs as much again.
@@ -29,7 +29,8 @@ pub(super) struct Scan {
     member: MemberId,
     seal: Epoch,
     query: TableQuery,
-    from: Vec<u8>,
+    /// The first stride finds it.
+    from: Option<Vec<u8>>,
     found: Found,
 }
 
@@ -63,8 +64,7 @@ impl Scan {
         seal: Epoch,
         query: TableQuery,
     ) -> Box<Scan> {
-        let after = query.after.as_ref().map(|key| schema::just_after(&data_row(key.as_str())));
-        let (from, found) = (after.unwrap_or_default(), Found::default());
+        let (from, found) = Default::default();
         Box::new(Scan { snapshot, charter, member, seal, query, from, found })
     }
 
@@ -74,14 +74,16 @@ impl Scan {
         let sight = charter.sight(self.member, prefix.as_str(), self.seal).expect("it was checked");
         let owned = charter.owned_in(self.seal, self.query.shard);
         let mut cost = (draw % BLUR_BYTES) as usize;
+        let mut from = self.from.take().unwrap_or_else(|| self.start(&sight));
         let more = loop {
-            match self.run(&sight, owned, &mut cost) {
+            match self.run(&sight, owned, from, &mut cost) {
                 Stop::End => break false,
                 Stop::Full => break true,
                 Stop::Damaged => return (Progress::Damaged, cost),
-                Stop::GoOnAt(row) => self.from = row,
+                Stop::GoOnAt(row) => from = row,
             }
             if cost >= STRIDE_BYTES {
+                self.from = Some(from);
                 return (Progress::Unfinished(self), cost);
             }
         };
@@ -90,11 +92,19 @@ impl Scan {
         (Progress::Page(Arc::new(page), digest), cost)
     }
 
+    /// A search begins after a record that its member can read, as a cursor's does, or else at the start of the prefix.
+    /// If it began at any key, the work of two searches would differ by just the rows that lie between their keys.
+    fn start(&self, sight: &Sight) -> Vec<u8> {
+        let after = self.query.after.as_ref().filter(|key| sight.shows(key.as_str()));
+        let row = after.map(|key| data_row(key.as_str()));
+        let row = row.filter(|row| self.snapshot.get(row).is_some());
+        row.map(|row| schema::just_after(&row)).unwrap_or_default()
+    }
+
     /// Goes through rows for as long as the next is worth looking at.
-    fn run(&mut self, sight: &Sight, owned: Owned, cost: &mut usize) -> Stop {
-        let bounds = sight.bounds();
-        let (from, before) =
-            (data_row(&bounds.start).max(self.from.clone()), data_row(&bounds.end));
+    fn run(&mut self, sight: &Sight, owned: Owned, from: Vec<u8>, cost: &mut usize) -> Stop {
+        let (bounds, after) = (sight.bounds(), self.query.after.as_ref().map(Key::as_str));
+        let (from, before) = (data_row(&bounds.start).max(from), data_row(&bounds.end));
         if from >= before {
             return Stop::End;
         }
@@ -105,7 +115,7 @@ impl Scan {
             visited += 1;
             *cost += ROW_WORK_BYTES + row.len() + value.len();
             let Ok(key) = str::from_utf8(&row[1..]) else { return Some(Stop::Damaged) };
-            if sight.shows(key) && owned.has(key) {
+            if sight.shows(key) && owned.has(key) && Some(key) > after {
                 let Ok(stored) = decode_stored::<Stored>(value) else { return Some(Stop::Damaged) };
                 (passed, found.bytes) = (0, found.bytes + key.len() + stored.value_bytes());
                 found.rows.push(TableRow { key: key.into(), entry: Entry::from(stored) });

@@ -51,34 +51,76 @@ fn which_page_is_dropped_tells_nothing_of_others_records() {
 fn the_order_of_answers_does_not_single_out_anothers_key() {
     let mut world = World::new(setup());
     put_all(&mut world, mail("m2", 0..220), 20_000);
+    put_all(&mut world, mail("m1", 0..30), 1);
     let seal = seal(&mut world);
     let is_in_doubt = |after: &String| {
-        let firsts = Vec::from_iter((1..=8).map(|limit| {
+        let firsts = Vec::from_iter((31..=38).map(|limit| {
             let probe = query(seal, SHARD, "mail", Some(after.as_str().into()), limit);
             let short = query(seal, SHARD, "tally", Some(after.as_str().into()), limit);
             race(&mut world, [probe, short], 150)[0]
         }));
         firsts.contains(&0) && firsts.contains(&1)
     };
-    let in_doubt = mail("m2", 0..30).filter(is_in_doubt).count();
+    let in_doubt = mail("m1", 0..30).filter(is_in_doubt).count();
     assert!((5..20).contains(&in_doubt), "a stride may end at {in_doubt} of the rows");
+}
+
+/// How many of 400 searches its share allows the reader in 2 s, beside these large records and its `own` small ones.
+fn pages_within_share(others: &[&str], own: &[&str], prefix: &str, after: Option<&str>) -> usize {
+    let mut world = World::new(setup());
+    put_all(&mut world, others.iter().map(|it| it.to_string()), 1_000_000);
+    put_all(&mut world, own.iter().map(|it| it.to_string()), 1);
+    let seal = seal(&mut world);
+    let pages = (1..=400).map(|limit| query(seal, SHARD, prefix, after.map(Key::from), limit));
+    pages.map(|page| race(&mut world, [page], 5).len()).sum()
+}
+
+fn is_alike([one, other]: [usize; 2]) -> bool {
+    10 * one.min(other) > 9 * one.max(other)
+}
+
+#[test]
+fn the_cost_of_a_search_tells_nothing_of_anothers_record() {
+    let others = [&[][..], &["mail/00000/m2/m0"]];
+    let pages = others.map(|others| pages_within_share(others, &[], "mail/00000", None));
+    assert!(is_alike(pages), "{pages:?}");
+}
+
+#[test]
+fn a_search_costs_the_same_after_any_key_that_is_not_a_record_of_its_members() {
+    let pages = |after| pages_within_share(&["mail/00001/m2/m0"], &[], "mail", Some(after));
+    let before_it = pages("mail/00000/m1/m0");
+    for after in ["mail/00001/m2/m0", "mail/00002/m1/m0", "mail/00002"] {
+        assert!(is_alike([before_it, pages(after)]), "{after}");
+    }
+}
+
+#[test]
+fn a_page_begins_after_any_key() {
+    let mut world = World::new(setup());
+    put_all(&mut world, mail("m1", [0, 2].into_iter()).chain(mail("m2", 0..3)), 1);
+    let seal = seal(&mut world);
+    for after in ["mail/00000/m1/m0", "mail/00000/m2/m0", "mail/00001/m1/m0", "mail/00002"] {
+        let page = read(&mut world, READER, query(seal, SHARD, "mail", Some(after.into()), 9));
+        let keys = Vec::from_iter(page.unwrap().rows.into_iter().map(|row| row.key));
+        assert_eq!(keys, [Key::from("mail/00002/m1/m0")], "{after}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "bug 537:")]
-fn the_cost_of_a_search_tells_nothing_of_anothers_record() {
-    let pages_within_share = |others: usize| {
-        let mut world = World::new(setup());
-        put_all(&mut world, mail("m2", 0..others), 1_000_000);
-        let seal = seal(&mut world);
-        let pages = (1..=400).map(|limit| query(seal, SHARD, "mail/00000", None, limit));
-        pages.map(|page| race(&mut world, [page], 5).len()).sum::<usize>()
-    };
-    let [without, with] = [0, 1].map(pages_within_share);
-    assert!(
-        10 * with > 9 * without,
-        "bug 537: {with} pages beside that record, and {without} without"
-    );
+fn the_cost_of_a_search_tells_nothing_of_what_follows_a_record_of_its_members() {
+    let (others, own) = ([&[][..], &["mail/00001/m2/m0"]], "mail/00001/m1/m0");
+    let pages = others.map(|others| pages_within_share(others, &[own], "mail", Some(own)));
+    assert!(is_alike(pages), "bug 537: {pages:?} pages, without that record and beside it");
+}
+
+#[test]
+#[should_panic(expected = "bug 537:")]
+fn the_cost_of_a_search_tells_nothing_under_a_shorter_prefix() {
+    let others = [&[][..], &["mail/00000/m2/m0"]];
+    let pages = others.map(|others| pages_within_share(others, &[], "mail", None));
+    assert!(is_alike(pages), "bug 537: {pages:?} pages, without that record and beside it");
 }
 
 #[test]

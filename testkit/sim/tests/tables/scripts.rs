@@ -74,14 +74,14 @@ fn pages_are_the_same_however_many_of_others_records_must_be_passed() {
 fn a_search_leaps_over_runs_of_others_keys_and_misses_none_of_its_own() {
     let mut world = World::new(setup());
     let names = ["m0", "m1-", "m1", "m10", "m2"];
-    let boxes = |to: &'static str| (0..1_000).map(move |id| format!("mail-box/{to}/{id:04}"));
+    let boxes = |to: &'static str| (0..1_000).map(move |from| format!("mail/0/{to}/{from:04}"));
     put_all(&mut world, names.into_iter().flat_map(boxes), 100);
     let seal = seal(&mut world);
     let scanned = |world: &World| {
         SHARD.replicas().map(|it| world.instance(it).store().scanned_bytes()).sum::<usize>()
     };
     let before = scanned(&world);
-    let page = read(&mut world, READER, query(seal, SHARD, "mail-box", None, 5_000)).unwrap();
+    let page = read(&mut world, READER, query(seal, SHARD, "mail", None, 5_000)).unwrap();
     assert_eq!((keys(&page), page.more), (boxes("m1").collect(), false));
     assert!(scanned(&world) - before < 3 * 2_000 * 150, "it has gone through others' records");
 }
