@@ -22,6 +22,9 @@ pub enum Done {
         reason: Option<Reason>,
         /// Why replicas would not take the part, if 2 of one shard gave the same refusal.
         refusal: Option<Refusal>,
+        /// There is no `reason`, but one voter named a rival. Where only four replicas work, one no is enough to abort.
+        /// That voter may be lying, so this decides only what is blamed.
+        is_contested: bool,
     },
     /// The deadline passed before the goal was reached. The header is enough to ask again.
     Unknown {

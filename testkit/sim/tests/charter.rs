@@ -73,7 +73,7 @@ fn proof_in(done: Done) -> Proof {
 }
 
 fn denied(violation: Violation) -> Done {
-    Done::Aborted { reason: Some(Reason::Denied(violation)), refusal: None }
+    Done::Aborted { reason: Some(Reason::Denied(violation)), refusal: None, is_contested: false }
 }
 
 /// Keeps replicas from finishing or proving anything, and from fetching links.

@@ -148,7 +148,7 @@ impl Client {
             return setback.error;
         }
         match (sent.check(self.charter()), setback.error) {
-            (Ok(()), Error::Conflict) => Outage::TimedOut.into(),
+            (Ok(()), Error::Conflict) if !setback.is_contested => Outage::TimedOut.into(),
             (Ok(()) | Err(Violation::Outdated), error) => error,
             (Err(violation), _) => violation.into(),
         }

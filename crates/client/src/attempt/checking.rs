@@ -38,7 +38,7 @@ fn is_among(reads: &ReadWriteSet, confirmed: &ReadWriteSet) -> bool {
 }
 
 pub(super) fn again() -> Setback {
-    Setback { error: Error::Conflict, reason: None, source: Source::Check }
+    Setback { source: Source::Check, ..Error::Conflict.into() }
 }
 
 impl Run<'_> {

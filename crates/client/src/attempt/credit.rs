@@ -82,9 +82,7 @@ impl Member {
                     draft.read(debit.line.round, &entry);
                     return Ok(());
                 }
-                // It may read the balance in a transaction of its own, which knows no deadline.
-                let begun = Box::pin(self.begin_round(draft, debit, reading, refusals));
-                timeout(reading.deadline.since(now()), begun).await.or(Err(Outage::TimedOut))?
+                Box::pin(self.begin_round(draft, debit, reading, refusals)).await
             };
             // Boxed, so that a call with no debit does not carry it.
             Box::pin(cover).await?;
@@ -171,11 +169,12 @@ impl Member {
         reading: &Reading,
         refusals: u32,
     ) -> Result<(), Error> {
+        // The call's own read is left to end by itself, since only then does it say whether rivals held it up.
         let (debited, credited) = join!(
             self.link.read_entry(debit.line.debits.clone(), reading),
-            self.sealed_credits(&debit)
+            timeout(reading.deadline.since(now()), self.sealed_credits(&debit))
         );
-        let debited = debited?;
+        let (debited, credited) = (debited?, credited.or(Err(Outage::TimedOut))?);
         let sure = credited.map(|credited| debit.headroom(credited - total_of(&debited)));
         let headroom = match sure {
             Ok(headroom @ 0..) => headroom,
@@ -216,6 +215,8 @@ impl Member {
             0 | 1 => self.link.charter().timing().grace() * (1 + refusals),
             _ => Duration::MAX,
         };
+        // The balance is read in a transaction of its own, which knows no deadline.
+        let patience = patience.min(reading.deadline.since(now()));
         let headroom = match timeout(patience, self.confirmed(&debit.account)).await {
             Err(_) | Ok(Err(Error::Conflict)) => {
                 reading.waits_for_rivals();

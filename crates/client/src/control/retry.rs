@@ -134,7 +134,7 @@ impl Retry {
 
     /// Takes in how the latest attempt ended, and whether replicas said that it `waited_for_key`.
     pub fn after(&mut self, setback: &Setback, waited_for_key: bool, now: Timestamp) -> Next {
-        let Setback { ref error, reason, source } = *setback;
+        let Setback { ref error, reason, is_contested, source } = *setback;
         let was_aborted = source == Source::Votes || setback.is_shared();
         if waited_for_key {
             self.blamed = Blamed::Rivals;
@@ -150,8 +150,10 @@ impl Retry {
                 self.blamed = Blamed::Outage(Outage::Overloaded);
             }
             Error::Unavailable(outage) => self.blame(*outage),
-            // No two replicas saw a conflict. Where only four work, one that is late aborts a part.
-            Error::Conflict if was_aborted && reason.is_none() => self.blame(Outage::TimedOut),
+            // No replica saw a conflict. Where only four work, one that is late aborts a part.
+            Error::Conflict if was_aborted && reason.is_none() && !is_contested => {
+                self.blame(Outage::TimedOut)
+            }
             _ => self.blamed = Blamed::Rivals,
         }
         self.ended = now;

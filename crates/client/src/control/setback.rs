@@ -9,6 +9,8 @@ pub struct Setback {
     pub error: Error,
     /// What the replicas said, if they agreed.
     pub reason: Option<Reason>,
+    /// They did not agree, but one of them named a rival.
+    pub is_contested: bool,
     pub source: Source,
 }
 
@@ -31,11 +33,11 @@ pub enum Source {
 
 impl Setback {
     pub fn sibling() -> Setback {
-        Setback { error: Error::Conflict, reason: None, source: Source::Sibling }
+        Setback { source: Source::Sibling, ..Error::Conflict.into() }
     }
 
     pub fn unanswered() -> Setback {
-        Setback { error: Outage::TimedOut.into(), reason: None, source: Source::Silence }
+        Setback { source: Source::Silence, ..Error::from(Outage::TimedOut).into() }
     }
 
     /// Whether it befell a whole batch, and so may be the fault of another call.
@@ -72,7 +74,7 @@ impl Setback {
             (Some(Reason::Throttled), None) => Refusal::Throttled.into(),
             (Some(Reason::Closed | Reason::Abandoned), None) => Outage::TimedOut.into(),
         };
-        Setback { error, reason, source: Source::Votes }
+        Setback { reason, source: Source::Votes, ..error.into() }
     }
 }
 
@@ -83,6 +85,6 @@ fn key_of(sent: &Submission, shard: ShardId, item: u32) -> Option<Key> {
 
 impl From<Error> for Setback {
     fn from(error: Error) -> Setback {
-        Setback { error, reason: None, source: Source::Other }
+        Setback { error, reason: None, is_contested: false, source: Source::Other }
     }
 }

@@ -138,8 +138,8 @@ impl Link {
             Ok(Done::Committed { proof: Some(proof), fast, .. }) => {
                 Ok(Commit { proof, submission, calls: 1, fast })
             }
-            Ok(Done::Aborted { reason, refusal }) => {
-                Err(Setback::aborted(&submission, reason, refusal))
+            Ok(Done::Aborted { reason, refusal, is_contested }) => {
+                Err(Setback { is_contested, ..Setback::aborted(&submission, reason, refusal) })
             }
             _ => Err(Error::unknown(submission).into()),
         }

@@ -25,6 +25,11 @@ impl Participant {
         })
     }
 
+    fn has_named_rival(&self) -> bool {
+        let mut reasons = Seat::all().filter_map(|voter| self.reason_of(voter));
+        reasons.any(|it| matches!(it, Reason::StaleRead | Reason::Overtaken | Reason::Uncovered))
+    }
+
     /// Unless it took the part after all.
     fn refusal_of(&self, seat: Seat) -> Option<Refusal> {
         let heard = &self.seats[seat.index()];
@@ -85,7 +90,9 @@ pub(super) fn aborted(participants: &[Participant]) -> Done {
         it.believed_reasons().map(move |reason| (reason, said_no))
     });
     let best = reasons.min_by_key(|(it, said_no)| (!matches!(it, Reason::Denied(_)), !said_no));
+    let is_contested = best.is_none() && suspects.clone().any(Participant::has_named_rival);
     Done::Aborted {
+        is_contested,
         reason: best.map(|(reason, _)| reason),
         refusal: suspects.flat_map(Participant::believed_refusals).next(),
     }

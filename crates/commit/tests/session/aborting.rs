@@ -29,7 +29,10 @@ fn four_acks_of_a_no_from_one_shard_abort_and_the_others_are_told() {
     script.aborts(1, &[4], Reason::StaleRead);
     script.step();
     assert_eq!([0, 1].map(|shard| script.announced(shard)), [Some((Abort, Way::Macs)), None]);
-    assert_eq!(script.done, [Done::Aborted { reason: Some(DENIED), refusal: None }]);
+    assert_eq!(
+        script.done,
+        [Done::Aborted { reason: Some(DENIED), refusal: None, is_contested: false }]
+    );
 }
 
 #[test]
@@ -128,7 +131,10 @@ fn throttling_is_not_blamed_for_a_conflict_in_another_shard() {
     script.aborts(0, &[4, 5], Reason::Throttled);
     script.aborts(1, &FOUR, Reason::StaleRead);
     script.step();
-    assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::StaleRead), refusal: None }]);
+    assert_eq!(
+        script.done,
+        [Done::Aborted { reason: Some(Reason::StaleRead), refusal: None, is_contested: false }]
+    );
 }
 
 #[test]
@@ -138,7 +144,10 @@ fn one_liar_in_each_shard_cannot_make_a_conflict_look_like_a_denial() {
     script.aborts(1, &[5], DENIED);
     script.aborts(0, &FOUR, Reason::Overtaken);
     script.step();
-    assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Overtaken), refusal: None }]);
+    assert_eq!(
+        script.done,
+        [Done::Aborted { reason: Some(Reason::Overtaken), refusal: None, is_contested: false }]
+    );
 }
 
 #[test]
@@ -155,7 +164,7 @@ fn a_refused_author_reaches_a_certain_abort_just_after_the_grace() {
     script.aborts(0, &ALL, Reason::Abandoned);
     script.step();
     let (reason, refusal) = (Some(Reason::Throttled), Some(Refusal::Throttled));
-    assert_eq!(script.done, [Done::Aborted { reason, refusal }]);
+    assert_eq!(script.done, [Done::Aborted { reason, refusal, is_contested: false }]);
 }
 
 #[test]
@@ -166,7 +175,10 @@ fn throttling_is_reported_although_a_liar_supplied_the_second_no_vote() {
     script.aborts(0, &[5], Reason::Overtaken);
     script.acks(0, &[2, 3], 1);
     script.step();
-    assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Throttled), refusal: None }]);
+    assert_eq!(
+        script.done,
+        [Done::Aborted { reason: Some(Reason::Throttled), refusal: None, is_contested: false }]
+    );
 }
 
 #[test]
@@ -188,7 +200,7 @@ fn a_refusal_is_not_blamed_if_the_part_was_taken_after_all() {
     script.refuse(0, &[0, 1], Refusal::Throttled);
     script.acks_with(0, &FOUR, 1, |ack| ack.is_held = true);
     script.step();
-    assert_eq!(script.done, [Done::Aborted { reason: None, refusal: None }]);
+    assert_eq!(script.done, [Done::Aborted { reason: None, refusal: None, is_contested: false }]);
 }
 
 #[test]
@@ -198,7 +210,7 @@ fn two_replicas_that_are_not_ready_are_no_outage_for_a_commit_or_a_read() {
         script.refuse(0, sayers, Refusal::NotReady);
         script.acks(0, &FOUR, 1);
         script.step();
-        assert_eq!(script.done, [Done::Aborted { reason: None, refusal }]);
+        assert_eq!(script.done, [Done::Aborted { reason: None, refusal, is_contested: false }]);
 
         script.clear();
         let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
@@ -209,5 +221,16 @@ fn two_replicas_that_are_not_ready_are_no_outage_for_a_commit_or_a_read() {
         script.run(50);
         let error = refusal.map_or(ReadError::Unavailable, ReadError::Refused);
         assert_eq!(script.done, [Done::Read(Err(error))]);
+    }
+}
+
+#[test]
+fn one_voter_gives_no_reason_but_shows_whether_there_was_a_rival() {
+    for (said, is_contested) in [(Reason::Overtaken, true), (Reason::Closed, false)] {
+        let mut script = Script::author();
+        script.aborts(0, &[0], said);
+        script.acks(0, &[1, 2, 3], 1);
+        script.step();
+        assert_eq!(script.done, [Done::Aborted { reason: None, refusal: None, is_contested }]);
     }
 }

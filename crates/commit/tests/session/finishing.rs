@@ -61,7 +61,7 @@ fn a_forged_receipt_is_ignored_and_a_true_one_believed() {
 
     script.receipt(0, 0, Abort);
     script.step();
-    assert_eq!(script.done, [Done::Aborted { reason: None, refusal: None }]);
+    assert_eq!(script.done, [Done::Aborted { reason: None, refusal: None, is_contested: false }]);
 }
 
 #[test]

@@ -146,8 +146,9 @@ impl Calls {
                 }
             }
             Done::Read(Err(error)) => self.recover(number, Error::from(error).into()),
-            Done::Aborted { reason, refusal } => {
-                self.recover(number, Setback::aborted(&sent.unwrap(), reason, refusal))
+            Done::Aborted { reason, refusal, is_contested } => {
+                let setback = Setback::aborted(&sent.unwrap(), reason, refusal);
+                self.recover(number, Setback { is_contested, ..setback })
             }
             Done::Committed { .. } => self.end(number, Ok(())),
             Done::Unknown { header } => {

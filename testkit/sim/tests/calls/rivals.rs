@@ -1,10 +1,31 @@
-//! Honest members at the same records, with no fault anywhere.
+//! Honest members at the same records, where every shard has its quorum.
 
-use ledgerline_protocol::MemberId;
-use ledgerline_sim::Ticket;
+use ledgerline_client::Error;
+use ledgerline_protocol::{Draft, MemberId, Version};
+use ledgerline_sim::{Ticket, ms, replica};
 use rand::RngExt;
 
 use crate::{calls, errors};
+
+/// Each race is seen by one replica, so no two give a reason for the abort. Bug 601.
+#[test]
+fn a_call_that_loses_every_race_among_four_replicas_ends_in_a_conflict() {
+    const KEY: &str = "rec/r0/busy/x";
+    let mut calls = calls(1, 200, 10);
+    calls.world.crash(replica(0, 4));
+    calls.start(0, [KEY.into()]);
+    for time in 0..4_000 {
+        if time % 20 == 0 {
+            let mut draft = Draft::default();
+            draft.reads.insert(KEY.into(), Version::Absent);
+            let (rival, ts) = (MemberId(1 + time / 20 % 199), calls.world.now() + ms(100));
+            let read = calls.world.build_at(rival, &draft, ts);
+            calls.world.stall(&read, [replica(0, 0)]);
+        }
+        calls.tick();
+    }
+    assert_eq!(errors(&calls.finish()), [Error::Conflict]);
+}
 
 #[test]
 #[should_panic(expected = "bug 166:")]

@@ -111,6 +111,9 @@ fn a_liars_denial_is_not_believed_for_being_passed_on_by_its_peers() {
     let lie = Said { stamp, round: 1, step: Step::Vote, reason, is_held: false, is_repeat: false };
     let batch = world.batch_of(liar, vec![lie]);
     honest.into_iter().for_each(|to| world.send(liar, to, batch.clone()));
-    assert_eq!(world.commit(&write), Done::Aborted { reason: None, refusal: None });
+    assert_eq!(
+        world.commit(&write),
+        Done::Aborted { reason: None, refusal: None, is_contested: true }
+    );
     world.settle();
 }

@@ -215,7 +215,7 @@ fn for_a_second_after_a_cut_a_window_grows_by_a_quarter_in_a_round_trip() {
 fn an_abort_for_load_cuts_the_window_and_a_conflict_does_not() {
     use Reason::{Abandoned, Closed, Overtaken, StaleRead, Throttled};
     let windows = [Throttled, Closed, Abandoned, Overtaken, StaleRead].map(|reason| {
-        let done = Done::Aborted { reason: Some(reason), refusal: None };
+        let done = Done::Aborted { reason: Some(reason), refusal: None, is_contested: false };
         window_after(&mut Bench::new(), Trip::Commit, 1, &done)
     });
     assert_eq!(windows, [16, 16, 16, 64, 64]);
@@ -237,7 +237,7 @@ fn round_trips_count_as_a_queue_only_if_they_stay_too_long() {
 #[test]
 fn for_a_second_after_a_loss_a_much_shorter_trip_counts_as_a_queue_that_no_replica_sees() {
     let mut bench = Bench::new();
-    let given_up = Done::Aborted { reason: None, refusal: None };
+    let given_up = Done::Aborted { reason: None, refusal: None, is_contested: false };
     let rounds =
         [(1, SAVED), (400, SAVED), (400, given_up), (400, SAVED), (400, SAVED), (400, SAVED)];
     let windows = rounds.map(|(took, done)| window_after(&mut bench, Trip::Commit, took, &done));
