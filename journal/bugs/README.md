@@ -485,6 +485,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [551. Clients outran a slow replica that the quorum needed](551-clients-outran-the-quorum.md)
 - [552. One part that was fetched late held up a shard's seals for 11 s](552-held-after-the-close.md)
 - [601. A call that lost its races among four replicas ended as unavailable](601-a-race-among-four.md)
+- [602. An idle replica with long ticks reported a queue](602-long-ticks-taken-for-a-queue.md)
 - [560. An insurer's first offers timed out at a distance](560-first-offers-at-a-distance.md)
 - [553. In an overload of unequal machines, a liar that votes by spells makes seals a little late](553-late-seals-on-unequal-machines.md) (**open**)
 - [527. A mark for a revival let one liar undo a saved transaction in a shard that had lost one disk](527-mark-beside-sound-replicas.md)

@@ -25,6 +25,8 @@ pub(crate) struct Batch {
     pub messages: Inbox,
     /// The longest of the lanes' [laps](Mailbox::laps).
     pub delay: Duration,
+    /// For how much of the last tick the voter rested, or may have waited out the disk's latency.
+    pub idle: Duration,
 }
 
 /// From all the lanes to the voter.
@@ -34,8 +36,9 @@ pub(crate) struct Mailbox {
     /// How often the voter has emptied it.
     pub collections: u64,
     pub next_collection: Option<Collection>,
-    /// By lane, the shortest of its last three times from one read to the next. A message waits about as long.
+    /// By lane, the shortest of its last three times from one read to the next, without its rests.
     pub laps: BTreeMap<usize, Duration>,
+    pub disk_latency: Duration,
 }
 
 /// What a lane is to write.
@@ -130,7 +133,9 @@ impl<I: Intercept> Intake<'_, I> {
         let (mut timetable, mut alarm) = (Timetable::new(Instant::now()), Timestamp::NEVER);
         let (mut read, mut awaited_collection, mut next) = (Inbox::default(), 0, None);
         let (mut laps, mut lap_began) = ([Duration::ZERO; 3], Instant::now());
-        while self.write_all(timetable.due(next), &mut alarm, &mut clock) {
+        let mut rested = Duration::ZERO;
+        while let Some(rest) = self.write_all(timetable.due(next), &mut alarm, &mut clock) {
+            rested += rest;
             let (began, mailbox) = (Instant::now(), self.mailbox.lock());
             let was_collected = mailbox.collections >= awaited_collection;
             next = mailbox.next_collection;
@@ -145,7 +150,8 @@ impl<I: Intercept> Intake<'_, I> {
             }
             self.lane.deliver(clock.now(), self.intercept, &mut read);
             self.screen.check(&mut read);
-            laps = [laps[1], laps[2], mem::replace(&mut lap_began, Instant::now()).elapsed()];
+            let lap = mem::replace(&mut lap_began, Instant::now()).elapsed();
+            laps = [laps[1], laps[2], lap.saturating_sub(mem::take(&mut rested))];
             timetable.note_read(next, began, lap_began);
             let mut mailbox = self.mailbox.lock();
             mailbox.laps.insert(self.number, laps.into_iter().min().unwrap_or_default());
@@ -158,17 +164,23 @@ impl<I: Intercept> Intake<'_, I> {
         Ok(())
     }
 
-    /// Waits for mail `until` then or the intercept's `alarm`, and writes until there is no more. Says whether more
-    /// may come.
-    fn write_all(&mut self, until: Instant, alarm: &mut Timestamp, clock: &mut Clock) -> bool {
+    /// Waits for mail `until` then or the intercept's `alarm`, and writes until there is no more. Says how long it
+    /// waited, if more may come.
+    fn write_all(
+        &mut self,
+        until: Instant,
+        alarm: &mut Timestamp,
+        clock: &mut Clock,
+    ) -> Option<Duration> {
         let tray = &self.trays.0[self.number];
-        let rest = (until - Instant::now()).min(READ_EVERY.max(alarm.since(clock.now())));
-        let mut outgoing = tray.take(rest);
+        let began = Instant::now();
+        let mut outgoing = tray.take((until - began).min(READ_EVERY.max(alarm.since(clock.now()))));
+        let rested = began.elapsed();
         loop {
             let is_closed = outgoing.is_closed;
             self.write(clock.now(), outgoing, alarm);
             if is_closed || tray.outgoing.lock().mail.is_empty() {
-                return !is_closed;
+                return (!is_closed).then_some(rested);
             }
             outgoing = tray.take(Duration::ZERO);
         }

@@ -17,7 +17,7 @@
 
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, Scope, ScopedJoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{mem, panic};
 
 use ledgerline_protocol::Signer;
@@ -31,29 +31,46 @@ use crate::network::Network;
 use crate::timetable::Collection;
 use crate::{Intercept, ServerError};
 
+/// No disk takes longer than this for each byte, which is 20 MB a second.
+const SLOWEST_BYTE: Duration = Duration::from_nanos(50);
+
+/// The part of a write's time that its size does not explain. Less load would not shorten it, so it is no queue.
+fn latency_of(took: Duration, bytes: usize) -> Duration {
+    took.saturating_sub(SLOWEST_BYTE.saturating_mul(bytes.try_into().unwrap_or(u32::MAX)))
+}
+
 pub(crate) struct LogStage {
     pub log: VoteLog,
     pub signer: Signer,
     /// Where to note how long each sync takes.
     pub syncs: Option<Histogram>,
+    /// That [of](latency_of) the last commit.
+    pub latency: Duration,
 }
 
 impl LogStage {
     pub fn commit(&mut self, effects: Effects) -> Result<Mail, ServerError> {
-        let began = effects.will_sync().then(Instant::now);
+        let (began, will_sync) = (Instant::now(), effects.will_sync());
         let durable = effects.persist(&mut self.log).map_err(ServerError::Log)?;
-        if let (Some(syncs), Some(began)) = (&self.syncs, began) {
+        self.latency = latency_of(began.elapsed(), self.log.take_appended_bytes());
+        if let Some(syncs) = self.syncs.as_ref().filter(|_| will_sync) {
             syncs.observe(began.elapsed().as_secs_f64());
         }
         Ok(durable.into_mail(&self.signer))
     }
 
-    fn run(&mut self, batches: Receiver<Effects>, trays: &Trays) -> Result<(), ServerError> {
+    fn run(
+        &mut self,
+        batches: Receiver<Effects>,
+        mailbox: &Mutex<Mailbox>,
+        trays: &Trays,
+    ) -> Result<(), ServerError> {
         for effects in batches {
             // Answers to reads could leave before the sync, but would then need writes and wake-ups of their own.
             if !trays.post(self.commit(effects)?) {
                 break;
             }
+            mailbox.lock().disk_latency = self.latency;
         }
         Ok(())
     }
@@ -72,6 +89,7 @@ impl Stages<'_> {
         let mut mailbox = self.mailbox.lock();
         mem::swap(batch, &mut mailbox.batch);
         batch.delay = mailbox.laps.values().copied().max().unwrap_or_default();
+        batch.idle = mailbox.disk_latency;
         (mailbox.collections, mailbox.next_collection) = (mailbox.collections + 1, Some(next));
     }
 
@@ -97,7 +115,7 @@ pub(crate) fn side_by_side<T>(
         let ((to_log, batches), closer) = (mpsc::sync_channel(0), Closer(trays));
         let mut threads = vec![spawn(scope, "log", move || {
             let _closer = closer;
-            log.run(batches, trays)
+            log.run(batches, mailbox, trays)
         })?];
         for (number, (lane, screen)) in network.lanes.iter_mut().zip(screens).enumerate() {
             let intake = Intake { number, lane, screen, intercept, mailbox, trays };
@@ -127,7 +145,6 @@ fn join<T>(stage: ScopedJoinHandle<T>) -> T {
 mod tests {
     use std::sync::Arc;
     use std::sync::mpsc::Sender;
-    use std::time::Duration;
 
     use ledgerline_protocol::{Address, Charter, Message, Reply, Request, Timestamp};
     use ledgerline_replica::{Inbox, Recovery, Replica};
@@ -175,8 +192,10 @@ mod tests {
         .unwrap();
         let mac_keys = Arc::new(mac_keys(me).following(verifier().charter().clone()));
         let voter = Recovery::new(mac_keys, verifier(), store, 1).start(TS);
-        let (log, (network, member)) =
-            (LogStage { log, signer: signer(me), syncs: None }, both_ends());
+        let (log, (network, member)) = (
+            LogStage { log, signer: signer(me), syncs: None, latency: Duration::ZERO },
+            both_ends(),
+        );
         Rig { voter, log, network, member: Member(member), _folder: folder }
     }
 
@@ -203,6 +222,28 @@ mod tests {
     #[test]
     fn an_answer_is_written_while_the_voter_is_at_work_on_something_else() {
         assert_is_answered(());
+    }
+
+    #[test]
+    fn a_slow_disk_is_a_queue_only_as_far_as_the_size_of_the_write_explains() {
+        let latency = |bytes| latency_of(Duration::from_millis(80), bytes).as_millis();
+        assert_eq!([0, 100_000, 2_000_000].map(latency), [80, 75, 0]);
+    }
+
+    /// The beat is so long that only a lane which counted its rests could report as much.
+    #[test]
+    fn a_lane_that_rests_between_reads_reports_no_queue() {
+        const BEAT: Duration = Duration::from_millis(500);
+        let Rig { voter, mut log, mut network, _folder, .. } = rig();
+        let delay = side_by_side(&mut network, &mut log, screens(&voter), |stages| {
+            let mut batch = Batch::default();
+            for _ in 0..6 {
+                stages.collect(&mut batch, Collection { at: Instant::now() + BEAT, beat: BEAT });
+                thread::sleep(BEAT);
+            }
+            Ok(batch.delay)
+        });
+        assert!(delay.unwrap() < BEAT * 4 / 5);
     }
 
     fn assert_is_answered(intercept: impl Intercept) {

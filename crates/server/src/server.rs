@@ -281,7 +281,7 @@ impl Server {
             batch: Batch::default(),
             reviving,
         };
-        Ok((life, LogStage { log, signer, syncs }))
+        Ok((life, LogStage { log, signer, syncs, latency: Duration::ZERO }))
     }
 
     /// One tick for all that has arrived, and a rest if the cadence lets messages gather. Or, if the
@@ -328,7 +328,7 @@ impl Server {
             side_by_side(network, log, screens, |it| self.vote(it, life, governed))?;
             network.put_back(mem::take(&mut life.batch).messages.to_messages());
         } else {
-            self.pace.rest_until(next_round, false);
+            life.batch.idle = log.latency + self.rest_until(next_round, false);
         }
         Ok(None)
     }
@@ -345,12 +345,13 @@ impl Server {
         let mut next_tick = Instant::now();
         life.replica.spare(Spare::ForAllReads);
         loop {
-            self.pace.rest_until(next_tick, true);
+            let rested = self.rest_until(next_tick, true);
             let fullness = (self.cadence.messages_per_s() / LONGEST_BEAT_FROM).min(1.0);
             let beat = self.pace.beat(LONGEST_BEAT.mul_f64(fullness));
             next_tick = Instant::now() + beat;
             // Before the clock is read, so that no message is judged by a time before it came.
             stages.collect(&mut life.batch, Collection { at: next_tick, beat });
+            life.batch.idle += rested;
             let (began, now) = (Instant::now(), self.pace.time(life.clock.now()));
             if !self.wants_threads(began)
                 || self.is_stopping()
@@ -367,6 +368,13 @@ impl Server {
         }
     }
 
+    /// Says how long that took.
+    fn rest_until(&mut self, then: Instant, has_threads: bool) -> Duration {
+        let began = Instant::now();
+        self.pace.rest_until(then, has_threads);
+        began.elapsed()
+    }
+
     fn wants_threads(&mut self, now: Instant) -> bool {
         let messages_per_s = self.cadence.messages_per_s();
         let advice = self.load.as_mut().is_some_and(|load| load.is_busy(now, messages_per_s));
@@ -378,8 +386,8 @@ impl Server {
     }
 
     fn step(&mut self, life: &mut Life, now: Timestamp) -> Result<Effects, ServerError> {
-        let Batch { messages, delay } = &mut life.batch;
-        life.replica.note_intake_delay(mem::take(delay));
+        let Batch { messages, delay, idle } = &mut life.batch;
+        life.replica.note_driver_times(mem::take(delay), mem::take(idle));
         self.pace.tick_began(Tick { now, messages }, &life.replica);
         life.replica.receive_all(messages);
         if self.pace.awaits_jobs() {

@@ -34,6 +34,7 @@ pub struct VoteLog {
     folder: Folder,
     /// `None` while the log is damaged.
     writer: Option<Writer>,
+    appended_bytes: usize,
     /// Last, so that it is dropped after the writer.
     _lock: File,
 }
@@ -46,7 +47,7 @@ impl VoteLog {
         mut replay: impl FnMut(&[u8]),
     ) -> io::Result<(VoteLog, Condition)> {
         let folder = Folder::open(directory.as_ref())?;
-        let mut log = VoteLog { _lock: folder.lock()?, folder, writer: None };
+        let mut log = VoteLog { _lock: folder.lock()?, folder, writer: None, appended_bytes: 0 };
         let Replayed { full, tail } = match replay::replay(&log.folder, &mut replay) {
             Ok(Some(replayed)) => replayed,
             Ok(None) => {
@@ -60,6 +61,11 @@ impl VoteLog {
         };
         log.writer = Some(Writer::new(log.folder.clone(), full, tail)?);
         Ok((log, Condition::Intact))
+    }
+
+    /// How much has been appended since this was last asked.
+    pub fn take_appended_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.appended_bytes)
     }
 
     /// Replays the log in `directory`, if there is one, and changes nothing. No one may be writing to it.
@@ -78,6 +84,7 @@ impl VoteLog {
 impl Log for VoteLog {
     fn append(&mut self, epoch: Epoch, record: &[u8]) -> io::Result<()> {
         let damaged = || io::Error::other("the vote log is damaged, and must be cleared first");
+        self.appended_bytes += record.len();
         self.writer.as_mut().ok_or_else(damaged)?.append(epoch, record)
     }
 

@@ -1,6 +1,7 @@
 //! Each member's queue delay, which its client's window follows.
 //!
-//! It is how long the member's oldest request has waited for the scheduler or for a permit, plus the length of a tick.
+//! It is how long the member's oldest request has waited for the scheduler or for a permit, plus the work in a tick.
+//! Rests and the disk's latency do not count, since a smaller window would not shorten them.
 //! While the scheduler puts jobs off, a member that has lately had none waiting is within its fair share, and its delay is
 //! zero. So a flood is reported only to those who make it.
 
@@ -32,6 +33,8 @@ pub(crate) struct Delays {
     ticks: [Duration; 3],
     /// The same for the slowest of the driver's own threads, as it says.
     pub intake: Duration,
+    /// For how much of the last tick the driver says that it had nothing to do, or waited out the disk's latency.
+    pub idle: Duration,
     last_tick: Timestamp,
     reported_at: Timestamp,
 }
@@ -54,9 +57,12 @@ impl Delays {
     }
 
     /// A tick lasts from one step to the next. If its step `took` next to none of that, the replica was idle.
+    /// A step can run while the disk syncs, so `idle` takes nothing off the step itself.
     pub(super) fn note_tick(&mut self, took: Duration, now: Timestamp) {
         self.ticks.rotate_left(1);
-        self.ticks[2] = now.since(self.last_tick).min(took * TICK_PER_STEP);
+        let lasted = now.since(self.last_tick);
+        let worked = lasted - self.idle.min(lasted.saturating_sub(took));
+        self.ticks[2] = worked.min(took * TICK_PER_STEP);
         self.last_tick = now;
     }
 
@@ -98,5 +104,21 @@ impl Told {
     fn is_outdated_by(&self, delay: Duration, now: Timestamp) -> bool {
         delay.abs_diff(self.delay) >= DELAY_STEP
             || !delay.is_zero() && now.since(self.at) >= Reply::DELAY_HOLDS_FOR / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_work_in_a_tick_counts_as_a_queue() {
+        let ms = Duration::from_millis;
+        let counted = |(step, idle)| {
+            let mut delays = Delays { idle: ms(idle), ..Delays::default() };
+            delays.note_tick(ms(step), Timestamp::default() + ms(64));
+            delays.ticks[2]
+        };
+        assert_eq!([(5, 0), (5, 57), (60, 57), (1, 0)].map(counted), [64, 7, 60, 16].map(ms));
     }
 }

@@ -112,9 +112,10 @@ impl<S: Store> Replica<S> {
         self.inbox.append(inbox);
     }
 
-    /// Says how long messages wait for the driver's other threads, which members are then told.
-    pub fn note_intake_delay(&mut self, delay: Duration) {
-        self.cx.policy.delays.intake = delay;
+    /// Says how long the driver's `intake` threads work from read to read, and how long it has been `idle` since the
+    /// last step. Members' queue delays follow from those.
+    pub fn note_driver_times(&mut self, intake: Duration, idle: Duration) {
+        (self.cx.policy.delays.intake, self.cx.policy.delays.idle) = (intake, idle);
     }
 
     /// Says which reads are worth a [`Job`], from now on.
