@@ -484,6 +484,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [550. Late messages caused more messages, until nothing was saved](550-lateness-feeds-itself.md)
 - [551. Clients outran a slow replica that the quorum needed](551-clients-outran-the-quorum.md)
 - [552. One part that was fetched late held up a shard's seals for 11 s](552-held-after-the-close.md)
+- [600. Calls to a paused shard ended early, and as overloaded](600-shed-by-a-silent-shard.md)
 - [601. A call that lost its races among four replicas ended as unavailable](601-a-race-among-four.md)
 - [602. An idle replica with long ticks reported a queue](602-long-ticks-taken-for-a-queue.md)
 - [560. An insurer's first offers timed out at a distance](560-first-offers-at-a-distance.md)

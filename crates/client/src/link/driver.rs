@@ -302,7 +302,10 @@ impl Driver {
             match permit {
                 Ok(permit) => self.ship(job, Some(permit)),
                 Err(Shed(shard)) => {
-                    let why = self.lost_quorum(shard, now).unwrap_or(Outage::Overloaded);
+                    // A shard that answers nothing is not overloaded, and the call is to wait for it.
+                    let is_stalled = self.limit.is_stalled(shard, now);
+                    let why = if is_stalled { Outage::TimedOut } else { Outage::Overloaded };
+                    let why = self.lost_quorum(shard, now).unwrap_or(why);
                     drop(job.reply.send(Ended::unsent(self.explain(why.into(), Some(shard)))));
                 }
             }
@@ -467,12 +470,14 @@ mod tests {
 
     const LONG: Duration = Duration::from_secs(600);
 
-    /// One job fills shard 0's limit, and `start`s a task that the replicas say they are keeping.
-    fn assert_makes_way(start: fn(&mut Session) -> Tag, kept: fn(Tag) -> Reply) {
+    type Task = fn(&mut Session) -> Tag;
+
+    /// One job fills shard 0's limit and `start`s its task. A read waits behind it.
+    fn full_driver(start: Task) -> (Driver, [oneshot::Receiver<Ended>; 2]) {
         let chain = Arc::new(SharedChain::new(charter().clone()));
         let mut driver = Driver::new(&chain, &Arc::default(), &Arc::default(), &key("m0")).unwrap();
         let ((_, mut queue), mut commands) = (mpsc::unbounded_channel(), Vec::new());
-        let _callers = [(0, start), (1, read)].map(|(call, start)| {
+        let callers = [(0, start), (1, read)].map(|(call, start)| {
             let demand = Demand {
                 caller: Caller::default(),
                 call,
@@ -489,6 +494,20 @@ mod tests {
             caller
         });
         driver.step(&mut queue, &mut commands);
+        (driver, callers)
+    }
+
+    #[tokio::test]
+    async fn a_request_that_is_shed_by_a_silent_shard_is_not_told_of_an_overload() {
+        let (mut driver, [_first, mut second]) = full_driver(read);
+        driver.admit(now() + LONG);
+        assert_eq!(second.try_recv().unwrap().done, Err(Outage::TimedOut.into()));
+    }
+
+    /// The replicas say that they are keeping the first task.
+    fn assert_makes_way(start: Task, kept: fn(Tag) -> Reply) {
+        let (mut driver, _callers) = full_driver(start);
+        let ((_, mut queue), mut commands) = (mpsc::unbounded_channel(), Vec::new());
         let tag = *driver.running.keys().next().unwrap();
         let seen = [0, 1, 2, 3, 4, 5].map(|seat| {
             driver.session.receive(replica(0, seat), kept(tag));

@@ -157,8 +157,8 @@ impl Link {
         apart(from, to) > self.charter().timing().grace() / 2
     }
 
-    /// Makes [`now`](Self::now) good, by asking `shard` if that is due. It waits only the first time,
-    /// after a rest, and after the member's clock has jumped, and then for a second at most.
+    /// Makes [`now`](Self::now) good, by asking `shard` if that is due. It waits only if replicas have not
+    /// lately told the time, or the member's clock has jumped, and then for a second at most.
     pub async fn check_clock(self: &Arc<Self>, shard: ShardId) {
         if let Some(done) = self.urgent_check(shard, CHECK_EVERY) {
             done.await;
@@ -185,12 +185,14 @@ impl Link {
     ) -> Option<Shared<BoxFuture<'static, bool>>> {
         let mut last = self.clock.check.lock();
         let (began, stepped) = (Instant::now(), stepped());
-        let is_urgent = last.as_ref().is_none_or(|check| self.is_a_jump(check.stepped, stepped));
+        // The first check need not be waited for if the time came with the charter.
+        let before = last.as_ref().map_or(self.clock.stepped_when_told(), |check| check.stepped);
+        let is_urgent = self.is_a_jump(before, stepped);
         let is_due = |check: &Check| {
             let has_failed = check.done.peek() == Some(&false);
             began - check.began > if has_failed { RECHECK_AFTER } else { good_for }
         };
-        if is_urgent || last.as_ref().is_some_and(is_due) {
+        if is_urgent || last.as_ref().is_none_or(is_due) {
             let (link, is_urgent) = (self.clone(), is_urgent || self.clock.age() > TRUSTED_FOR);
             let asking = tokio::spawn(async move { link.ask_the_time(shard).await });
             let done = asking.map(Result::unwrap_or_default).boxed().shared();
