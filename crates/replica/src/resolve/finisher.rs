@@ -58,7 +58,7 @@ pub(super) struct Finishers {
     /// The search for the proof of a change to the charter.
     proving: Option<Tag>,
     /// What was lately held, and since when.
-    fresh: VecDeque<(Timestamp, Stamp)>,
+    fresh: VecDeque<(Timestamp, Handle)>,
     /// Those that run although our own shard has no verdict, or one that they need has lost its quorum.
     speculative: BTreeSet<Tag>,
 }
@@ -75,7 +75,7 @@ impl Finishers {
         let Entry { stamp, ref mut pending, .. } = table[handle];
         if pending.usage.prepared_at().is_none() {
             pending.usage.prepared(cx.now);
-            self.fresh.push_back((cx.now, stamp));
+            self.fresh.push_back((cx.now, handle));
             hasten_if_left_to_us(cx, table, handle);
             let is_queued = |waiter| table.get(waiter).is_some_and(|it| it.lock == Lock::Queued);
             if table.waiters_of(stamp).any(is_queued) {
@@ -97,11 +97,12 @@ impl Finishers {
         let grace = cx.charter.timing().grace();
         // Those that have just been decided are still in the processor's cache.
         let is_decided =
-            |(_, stamp): &mut (_, Stamp)| table.get(*stamp).is_none_or(|it| !it.is_held());
+            |(_, handle): &mut (_, Handle)| table.live(*handle).is_none_or(|it| !it.is_held());
         while self.fresh.pop_front_if(is_decided).is_some() {}
-        let is_old = |(at, _): &mut (Timestamp, Stamp)| *at + grace <= cx.now;
-        while let Some((held_at, stamp)) = self.fresh.pop_front_if(is_old) {
-            if let Some(entry) = table.get(stamp).filter(|entry| entry.is_held()) {
+        let is_old = |(at, _): &mut (Timestamp, Handle)| *at + grace <= cx.now;
+        while let Some((held_at, handle)) = self.fresh.pop_front_if(is_old) {
+            if let Some(entry @ &Entry { stamp, .. }) = table.live(handle).filter(|it| it.is_held())
+            {
                 let is_first = entry.header().shards().next() == Some(cx.me.shard);
                 let turn = cx.turn(stamp) + if is_first { 0 } else { 3 };
                 cx.timers.set(stamp, Timer::Finish, held_at + cx.policy.timeouts.idle(turn));

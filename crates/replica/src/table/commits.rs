@@ -63,7 +63,7 @@ impl Table {
             return commits;
         }
         self.restore_commits(cx, epoch);
-        let entries = self.range(cx.stamps(epoch, epoch));
+        let entries = self.entries.list(cx.stamps(epoch, epoch)).into_iter().map(|it| &self[it]);
         let entries = Vec::from_iter(entries.filter(|it| it.is_committed()));
         let warmed = entries.chunks(WARMED_AT_ONCE).inspect(|it| warm_headers(it)).flatten();
         let mut commits = Vec::with_capacity(entries.len());
@@ -94,7 +94,7 @@ impl Table {
                     writes,
                 );
                 self.wake_waiters(stamp);
-                evicted.push(self.evict(cx, stamp));
+                evicted.push(self.evict(cx, handle));
             }
         }
         cx.jobs.free((evicted, release));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{Certificate, Decision, Header, Part, Stamp, Statement, Verdict};
 
+use super::entries::VACANT;
 use super::{Askers, Pending, Proofs, Talk};
 use crate::admit::{Charge, TRANSACTION_BYTES, weight};
 use crate::context::Context;
@@ -17,6 +18,8 @@ use crate::state;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
     pub stamp: Stamp,
+    #[borsh(skip)]
+    pub(super) serial: u32,
     /// Votes and acks name bare stamps. A header is kept only if it names this shard.
     pub header: Option<Header>,
     /// It is spilled beside these, so that its documents can lie apart.
@@ -40,6 +43,9 @@ pub(crate) struct Entry {
     pub(super) locks: state::Handle,
     #[borsh(skip)]
     pub pending: Pending,
+    /// Whether the table lists it as unsettled.
+    #[borsh(skip)]
+    pub(super) is_unsettled: bool,
     /// Whether it is in the queue of each stage.
     #[borsh(skip)]
     pub(super) is_queued: [bool; 2],
@@ -48,22 +54,29 @@ pub(crate) struct Entry {
 const _: () = assert!(size_of::<Entry>() <= TRANSACTION_BYTES / 2);
 
 impl Entry {
-    pub(super) fn new(stamp: Stamp, talk: Talk) -> Entry {
+    pub(super) fn vacant() -> Entry {
+        Entry::new(Stamp::default(), 0)
+    }
+
+    /// In the process's `start` of this number.
+    pub(super) fn new(stamp: Stamp, start: u32) -> Entry {
         Entry {
             stamp,
+            serial: VACANT,
             header: None,
             part: None,
             header_logged: false,
             part_logged: false,
             state: TxnState::default(),
             proofs: None,
-            talk,
+            talk: Talk { start, ..Talk::default() },
             askers: Askers::default(),
             wants_part: false,
             charge: Charge::default(),
             lock: Lock::None,
             locks: state::Handle::default(),
             pending: Pending::default(),
+            is_unsettled: false,
             is_queued: [false; 2],
         }
     }

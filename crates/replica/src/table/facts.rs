@@ -109,14 +109,15 @@ impl Table {
             entry.weigh(cx);
         }
         let (lock, was_waiting) = (entry.due_lock(), could_vote && entry.part.is_some());
-        if entry.is_held() || entry.lacks_committed_part() {
-            self.unsettled.insert(stamp);
-        } else {
-            self.unsettled.remove(&stamp);
+        let is_unsettled = entry.is_held() || entry.lacks_committed_part();
+        match (std::mem::replace(&mut entry.is_unsettled, is_unsettled), is_unsettled) {
+            (false, true) => _ = self.unsettled.insert(stamp),
+            (true, false) => _ = self.unsettled.remove(&stamp),
+            _ => {}
         }
         if fact.is_commit() {
             self.listed.note_commit(cx.epoch_of(stamp));
-            self.newest.note_commit(&self[handle].header().clone());
+            self.newest.note_commit(self.entries[handle].header());
         }
         if was_waiting && self[handle].talk.said.is_none() {
             self.to_vote.insert(stamp);

@@ -6,6 +6,7 @@
 
 mod askers;
 mod commits;
+mod entries;
 mod entry;
 mod facts;
 mod pending;
@@ -15,34 +16,23 @@ mod spill;
 mod talk;
 mod warming;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::hash::BuildHasher;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut, Range, RangeBounds};
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
 use ledgerline_protocol::{Address, Epoch, Header, MemberId, Part, Said, Stamp, Timestamp};
-use slab::Slab;
 
 use crate::admit::Charge;
 use crate::context::Context;
 use crate::safety::vote_rules::Lock;
 pub(crate) use askers::Askers;
 pub(crate) use commits::{Commit, Commits};
+pub(crate) use entries::Handle;
 pub(crate) use entry::Entry;
 pub(crate) use pending::{Fetching, Pending};
 pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs};
 pub(crate) use talk::{Heard, Talk};
-
-/// Names an entry until that is applied or spilled, which no lookup brings about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Handle {
-    slot: u32,
-    /// Tells the entries that have had one slot apart.
-    serial: u32,
-}
 
 /// A stage that is woken by handle. Voting goes by the order of stamps.
 #[derive(Clone, Copy)]
@@ -53,13 +43,7 @@ pub(crate) enum Stage {
 
 #[derive(Default)]
 pub(crate) struct Table {
-    /// They are boxed, so that growing copies little.
-    slab: Slab<(u32, Box<Entry>)>,
-    serial: u32,
-    /// Each with the hash of its stamp.
-    by_stamp: HashTable<(u64, Handle)>,
-    hasher: RandomState,
-    order: BTreeMap<Stamp, Handle>,
+    entries: entries::Entries,
     /// Those that hold up a report: held and undecided, or committed with no part here.
     unsettled: BTreeSet<Stamp>,
     /// The parts to judge, in this order, as soon as the clock has reached them. Also those that were
@@ -90,40 +74,30 @@ impl Index<Handle> for Table {
     type Output = Entry;
 
     fn index(&self, handle: Handle) -> &Entry {
-        self.live(handle).expect("a handle does not outlast its entry")
+        &self.entries[handle]
     }
 }
 
 impl IndexMut<Handle> for Table {
     fn index_mut(&mut self, handle: Handle) -> &mut Entry {
-        let (serial, entry) = &mut self.slab[handle.slot as usize];
-        assert_eq!(*serial, handle.serial, "a handle does not outlast its entry");
-        entry
+        &mut self.entries[handle]
     }
 }
 
 impl Table {
     /// How many are in memory.
     pub fn len(&self) -> usize {
-        self.slab.len()
+        self.entries.len()
     }
 
     /// The entry of a handle that was kept from an earlier tick, if it is still in memory.
     pub fn live(&self, handle: Handle) -> Option<&Entry> {
-        let (serial, entry) = self.slab.get(handle.slot as usize)?;
-        (*serial == handle.serial).then_some(entry)
+        self.entries.live(handle)
     }
 
     /// One that is in memory.
     pub fn find(&self, stamp: Stamp) -> Option<Handle> {
-        let hash = self.hasher.hash_one(stamp);
-        self.by_stamp.find(hash, |it| it.0 == hash && self[it.1].stamp == stamp).map(|it| it.1)
-    }
-
-    /// Nearly always the entry of this stamp, which it does not read.
-    fn guess(&self, stamp: Stamp) -> Option<&Entry> {
-        let hash = self.hasher.hash_one(stamp);
-        self.by_stamp.find(hash, |it| it.0 == hash).map(|it| &self[it.1])
+        self.entries.find(&stamp)
     }
 
     /// The same, for a look at it.
@@ -133,13 +107,13 @@ impl Table {
 
     /// Those in memory, in serial order.
     pub fn range(&self, stamps: impl RangeBounds<Stamp>) -> impl Iterator<Item = &Entry> {
-        self.order.range(stamps).map(|(_, handle)| &self[*handle])
+        self.entries.range(stamps)
     }
 
     /// A time that is past every entry. Those that are spilled are of closed epochs.
     pub fn end(&self, cx: &Context) -> Timestamp {
         let last =
-            self.order.last_key_value().map(|(stamp, _)| stamp.ts + Duration::from_micros(1));
+            self.entries.range(..).next_back().map(|last| last.stamp.ts + Duration::from_micros(1));
         cx.charter.end_of(cx.closed()).max(last.unwrap_or_default())
     }
 
@@ -155,7 +129,7 @@ impl Table {
 
     /// For a stamp that has just failed to [`load`](Self::load).
     pub fn add_new(&mut self, stamp: Stamp) -> Handle {
-        self.insert(Entry::new(stamp, Talk { start: self.starts, ..Talk::default() }))
+        self.entries.insert(Entry::new(stamp, self.starts))
     }
 
     /// The entry of a `header` that names this shard, which it keeps.
@@ -203,16 +177,6 @@ impl Table {
         is_new
     }
 
-    fn insert(&mut self, entry: Entry) -> Handle {
-        self.serial = self.serial.wrapping_add(1);
-        let (stamp, serial) = (entry.stamp, self.serial);
-        let handle = Handle { slot: self.slab.insert((serial, entry.into())) as u32, serial };
-        assert!(self.order.insert(stamp, handle).is_none(), "a stamp has one entry");
-        let hash = self.hasher.hash_one(stamp);
-        self.by_stamp.insert_unique(hash, (hash, handle), |it| it.0);
-        handle
-    }
-
     /// Has a `stage` look at an entry, once however often it is woken.
     pub fn wake(&mut self, stage: Stage, handle: Handle) {
         if !std::mem::replace(&mut self[handle].is_queued[stage as usize], true) {
@@ -237,7 +201,7 @@ impl Table {
 
     /// Has all of these judged again, since whatever kept us from voting on them has gone.
     pub fn reconsider(&mut self, stamps: Range<Stamp>) {
-        self.to_vote.extend(self.order.range(stamps).map(|(stamp, _)| *stamp));
+        self.to_vote.extend(self.entries.range(stamps).map(|entry| entry.stamp));
     }
 
     /// Has the parts of these commits fetched, where we lack them.
@@ -275,13 +239,12 @@ impl Table {
     }
 
     /// Takes a transaction, and all that hangs on it, out of memory.
-    pub fn evict(&mut self, cx: &mut Context, stamp: Stamp) -> Box<Entry> {
-        let handle = self.order.remove(&stamp).expect("only a known one is evicted");
-        let found = self.by_stamp.find_entry(self.hasher.hash_one(stamp), |it| it.1 == handle);
-        found.expect("every entry can be found").remove();
+    fn evict(&mut self, cx: &mut Context, handle: Handle) -> Entry {
         self.set_lock(cx, handle, Lock::None);
-        self.unsettled.remove(&stamp);
-        let (_, mut entry) = self.slab.remove(handle.slot as usize);
+        let mut entry = self.entries.remove(handle);
+        if entry.is_unsettled {
+            self.unsettled.remove(&entry.stamp);
+        }
         if let Some(header) = &entry.header {
             cx.policy.release(header, &mut entry.pending.usage);
             cx.policy.reweigh(header, entry.charge, Charge::default());
@@ -299,9 +262,9 @@ impl Table {
         self.drop_spilled_through(cx, epoch);
         let end = cx.stamps(epoch, epoch).end;
         let mut evicted = Vec::new();
-        while let Some((&stamp, &handle)) = self.order.range(..end).next() {
+        for handle in self.entries.list(..end) {
             look(cx, &self[handle]);
-            evicted.push(self.evict(cx, stamp));
+            evicted.push(self.evict(cx, handle));
         }
         if !evicted.is_empty() {
             cx.jobs.free(evicted);
@@ -311,8 +274,8 @@ impl Table {
 
     /// Forgets all that a log said, which is about to be cleared.
     pub fn forget_all(&mut self, cx: &mut Context) {
-        while let Some((&stamp, _)) = self.order.first_key_value() {
-            self.evict(cx, stamp);
+        for handle in self.entries.list(..) {
+            self.evict(cx, handle);
         }
         self.listed = Default::default();
         cx.ledger.clear_spill();

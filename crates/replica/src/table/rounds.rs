@@ -160,7 +160,7 @@ impl Table {
     pub fn resume(&mut self, cx: &mut Context) {
         self.starts += 1;
         self.unsent.clear();
-        for handle in Vec::from_iter(self.order.values().copied()) {
+        for handle in self.entries.list(..) {
             self.resume_entry(cx, handle);
         }
     }

@@ -129,7 +129,7 @@ impl Table {
         cx.events.note(Event::Spilled);
         let mut batch = ScratchRows::new();
         for stamp in stamps {
-            let mut entry = self.evict(cx, stamp);
+            let mut entry = self.evict(cx, self.find(stamp).expect("it is in memory"));
             if !entry.is_committed() {
                 (entry.part, entry.part_logged) = (None, false);
             }
@@ -146,7 +146,7 @@ impl Table {
             true => cx.epoch_of(entry.stamp) < first_to_spill_whole(cx),
             false => entry.lock != Lock::None || self.to_vote.contains(&entry.stamp),
         };
-        !is_wanted && entry.is_queued == [false; 2] && !self.unsettled.contains(&entry.stamp)
+        !is_wanted && entry.is_queued == [false; 2] && !entry.is_unsettled
     }
 
     pub fn may_be_spilled(&self, cx: &Context, stamp: Stamp) -> bool {
@@ -229,7 +229,7 @@ impl Table {
             if entry.part.is_some() {
                 entry.weigh(cx);
             }
-            let handle = self.insert(entry);
+            let handle = self.entries.insert(entry);
             self.set_lock(cx, handle, lock);
             self.resume_entry(cx, handle);
         }

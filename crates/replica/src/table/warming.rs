@@ -72,7 +72,7 @@ impl Table {
 
     /// Returns those that are in memory.
     pub fn warm_entries(&self, stamps: impl Iterator<Item = Stamp>) -> Warming<&Entry> {
-        let entries = Warming::from_iter(stamps.filter_map(|stamp| self.guess(stamp)));
+        let entries = Warming::from_iter(stamps.filter_map(|stamp| self.entries.guess(&stamp)));
         warm(entries.iter().map(|entry| touch_entry(entry)));
         entries
     }
