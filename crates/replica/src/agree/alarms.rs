@@ -1,7 +1,7 @@
 //! One alarm for each entry without a verdict. Nearly none is ever needed, so none is cancelled by itself.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 use ledgerline_protocol::{Stamp, Timestamp};
 
@@ -13,6 +13,9 @@ type Alarm = (Timestamp, Stamp, Handle);
 
 #[derive(Default)]
 pub(super) struct Alarms {
+    /// Entries' first alarms, which nearly all come in the order of their times.
+    firsts: VecDeque<Alarm>,
+    /// The others.
     heap: BinaryHeap<Reverse<Alarm>>,
     /// How many have been set since the last sweep.
     unswept: usize,
@@ -26,14 +29,29 @@ fn is_needed(table: &Table, &(at, _, handle): &Alarm) -> bool {
     table.live(handle).is_none_or(|entry| is_set_for(entry, at))
 }
 
+/// `None` if the entry's alarm is set for sooner.
+fn bring_forward(table: &mut Table, handle: Handle, at: Timestamp) -> Option<Alarm> {
+    let entry = &mut table[handle];
+    entry.talk.wakes_at.is_none_or(|set| at < set).then(|| {
+        entry.talk.wakes_at = Some(at);
+        (at, entry.stamp, handle)
+    })
+}
+
 impl Alarms {
     /// Sets an entry's alarm, unless it is set for sooner.
     pub fn set(&mut self, table: &mut Table, handle: Handle, at: Timestamp) {
-        let entry = &mut table[handle];
-        if entry.talk.wakes_at.is_none_or(|set| at < set) {
-            entry.talk.wakes_at = Some(at);
-            self.heap.push(Reverse((at, entry.stamp, handle)));
+        if let Some(alarm) = bring_forward(table, handle, at) {
+            self.heap.push(Reverse(alarm));
             self.unswept += 1;
+        }
+    }
+
+    /// The same, for one wait after the entry was first heard of.
+    pub fn set_first(&mut self, table: &mut Table, handle: Handle, at: Timestamp) {
+        match self.firsts.back().is_none_or(|last| last.0 <= at) {
+            true => self.firsts.extend(bring_forward(table, handle, at)),
+            false => self.set(table, handle, at),
         }
     }
 
@@ -46,18 +64,20 @@ impl Alarms {
     }
 
     pub fn next(&mut self, table: &Table) -> Timestamp {
-        while let Some(Reverse(alarm)) = self.heap.peek() {
-            if is_needed(table, alarm) {
-                return alarm.0;
-            }
+        while self.firsts.pop_front_if(|alarm| !is_needed(table, alarm)).is_some() {}
+        while self.heap.peek().is_some_and(|Reverse(alarm)| !is_needed(table, alarm)) {
             self.heap.pop();
         }
-        Timestamp::NEVER
+        let nexts = self.firsts.front().into_iter().chain(self.heap.peek().map(|it| &it.0));
+        nexts.map(|alarm| alarm.0).min().unwrap_or(Timestamp::NEVER)
     }
 
     pub fn next_due(&mut self, cx: &mut Context, table: &mut Table) -> Option<Handle> {
-        while self.next(table) <= cx.now {
-            let Reverse((at, stamp, _)) = self.heap.pop()?;
+        while let next = self.next(table)
+            && next <= cx.now
+        {
+            let first = self.firsts.pop_front_if(|alarm| alarm.0 == next);
+            let (at, stamp, _) = first.or_else(|| self.heap.pop().map(|it| it.0))?;
             if let Some(handle) = table.load(cx, stamp).filter(|it| is_set_for(&table[*it], at)) {
                 table[handle].talk.wakes_at = None;
                 return Some(handle);

@@ -3,10 +3,13 @@
 //! The round must always end. But a liar, even beside an outage, must not be able to abort a part that four
 //! honest replicas get within the grace and find good, unless the fifth votes no.
 
+use std::time::Duration;
+
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{Decision, Reason, Timestamp};
 
 use crate::context::Context;
+use crate::safety::rounds::Claim;
 use crate::table::{Entry, Talk};
 
 /// With so many peers out, round 0 can have no certificate.
@@ -31,6 +34,26 @@ pub(super) fn has_just_failed(cx: &Context, entry: &Entry) -> bool {
     entry.rounds().cert() == Some(0)
         && entry.talk.shown_at.is_none()
         && peers_out(cx, &entry.talk).1 >= BLOCKING
+}
+
+/// The least that any timer of a [quiet](quiet_until) entry lasts. There is none while absent peers block round 0.
+pub(super) fn shortest_wait(cx: &Context) -> Option<Duration> {
+    let absent = cx.me.peers().filter(|peer| cx.is_absent(peer.seat));
+    (absent.count() < BLOCKING).then(|| cx.wait())
+}
+
+/// Until when nothing is due for an entry whose part is here, if no replica has left round 0. To give up, to repeat and to
+/// fetch each take a `wait` from one of these times, and nearly every part has its verdict by then.
+pub(super) fn quiet_until(entry: &Entry, wait: Duration) -> Option<Timestamp> {
+    let (talk, rounds) = (&entry.talk, entry.rounds());
+    let certified_at = rounds.cert().map(|_| talk.certified_at);
+    let is_quiet = entry.part.is_some()
+        && matches!(talk.said(), None | Some(Claim::Vote(0) | Claim::Ack(0)))
+        && rounds.cert() <= Some(0)
+        && talk.shown_at.is_none()
+        && !talk.is_split();
+    let times = [talk.named_at, talk.voted_yes_at, certified_at];
+    is_quiet.then(|| times.into_iter().flatten().min())?.map(|began| began + wait)
 }
 
 /// When to give it up by our own clock, as things stand, and the reason to give. We are still in round 0.

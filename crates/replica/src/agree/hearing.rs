@@ -1,19 +1,46 @@
 //! Taking in peers' batches, and the certificates and verdicts that they show.
 
+use std::ops::RangeInclusive;
+
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
-    Party, ReplicaId, Said, Seat, Show, SignedBatch, Stamp, Step, Tally, Verified, Viewpoint,
+    Party, ReplicaId, Said, Seat, Show, SignedBatch, Stamp, Step, Timestamp, Verified, Viewpoint,
 };
 
 use super::{Agreement, equivocation, forget_if_rekeyed, telling};
 use crate::context::{Context, batch_bytes};
 use crate::io::Event;
-use crate::table::{Entry, Handle, Heard, KeptBatch, PATH_BYTES, Proof, Stage, Table, Talk};
+use crate::table::{Entry, Handle, Heard, KeptBatch, PATH_BYTES, Proof, Stage, Table};
 
-/// Whether a transaction's epoch can still do with news of it, and it is not too far ahead.
-fn is_current(cx: &Context, stamp: Stamp) -> bool {
-    cx.epoch_of(stamp) > cx.ledger.applied_or_applying()
-        && stamp.ts <= cx.clock + cx.charter.timing().horizon() + cx.charter.timing().skew()
+/// The times whose epochs can still do with news, and that are not too far ahead.
+fn current(cx: &Context) -> RangeInclusive<Timestamp> {
+    let timing = cx.charter.timing();
+    cx.charter.end_of(cx.ledger.applied_or_applying())..=cx.clock + timing.horizon() + timing.skew()
+}
+
+/// The statements of a batch that count, each with its place.
+fn counted<'a>(
+    cx: &Context,
+    peer: ReplicaId,
+    signed: &'a Verified<SignedBatch>,
+) -> impl Iterator<Item = (&'a Said, u32)> {
+    let speaks_for = move |ts| signed.speaks_for(peer, ts, &cx.charter);
+    let (current, newest) = (current(cx), cx.charter.begins());
+    let speaks_now = speaks_for(newest);
+    let counts =
+        move |ts| current.contains(&ts) && if ts >= newest { speaks_now } else { speaks_for(ts) };
+    signed.batch().said.iter().zip(0..).filter(move |(said, _)| counts(said.stamp.ts))
+}
+
+/// Whether a word that has just been kept can wait for the entry's alarm. One of round 0 brings no timer forward, unless the
+/// part is still to be fetched. So it matters only as the fourth.
+fn can_wait(entry: &Entry, said: &Said) -> bool {
+    let talk = &entry.talk;
+    let full_round = match said.step {
+        Step::Vote => talk.votes.full_round(entry.rounds().cert()),
+        Step::Ack => talk.acks.full_round(None),
+    };
+    said.round == 0 && full_round.is_none() && entry.part.is_some() && talk.wakes_at.is_some()
 }
 
 /// The entry of a stamp that a peer names, if there is one. A few bytes can bring back a part of megabytes,
@@ -44,15 +71,8 @@ fn takes_new(cx: &Context, stamp: Stamp, is_waiting: bool) -> bool {
     cx.epoch_of(stamp) > cx.sealed() && (cx.is_listening() || is_waiting && cx.may_speak_of(stamp))
 }
 
-fn tally_of(talk: &mut Talk, step: Step) -> &mut Tally<Heard> {
-    match step {
-        Step::Vote => &mut talk.votes,
-        Step::Ack => &mut talk.acks,
-    }
-}
-
 /// A later start may be in an earlier round, and a repeat may be in step where the first was not.
-fn is_newer(seat: Seat, said: &Said, viewpoint: &Viewpoint, kept: &Heard) -> bool {
+fn is_newer(seat: Seat, said: &Said, viewpoint: &Viewpoint, kept: Heard) -> bool {
     kept.proof.viewpoint().is_none_or(|old| {
         let (old_place, place) =
             ((old.start_of(seat), kept.round), (viewpoint.start_of(seat), said.round));
@@ -80,39 +100,41 @@ impl Agreement {
         signed: Verified<SignedBatch>,
     ) {
         let batch = signed.batch().clone();
-        let counts = |said: &Said| {
-            is_current(cx, said.stamp) && signed.speaks_for(peer, said.stamp.ts, &cx.charter)
-        };
-        let mut counted = Vec::with_capacity(batch.said.len());
-        counted.extend(batch.said.iter().zip(0..).filter(|(said, _)| counts(said)));
-        let Some(last) = counted.iter().map(|(said, _)| said.stamp).max() else { return };
-        let kept = KeptBatch::new(signed.into_inner(), cx.epoch_of(last));
-        let (mut news, mut repeated, mut firsts) =
-            (Vec::with_capacity(counted.len()), Vec::new(), 0);
-        for (said, place) in counted {
-            let Some(handle) = self.entry_for(cx, table, peer, said) else { continue };
+        let mut words = Vec::with_capacity(batch.said.len());
+        words.extend(
+            counted(cx, peer, &signed).map(|(said, place)| (place, table.find(said.stamp))),
+        );
+        let times = words.iter().map(|(place, _)| batch.said[*place as usize].stamp.ts);
+        let Some(last) = times.max() else { return };
+        let kept = KeptBatch::new(signed.into_inner(), cx.charter.epoch_of(last));
+        table.warm_words(words.iter().filter_map(|(_, found)| *found));
+        let (mut news, mut repeated, mut firsts) = (Vec::with_capacity(words.len()), Vec::new(), 0);
+        for (place, found) in words {
+            let said = &batch.said[place as usize];
+            let Some(handle) = found.or_else(|| self.entry_for(cx, table, peer, said)) else {
+                continue;
+            };
             repeated.extend((said.is_repeat && peer != cx.me).then_some(handle));
             let entry = &mut table[handle];
             if entry.state().verdict().is_none() {
                 forget_if_rekeyed(cx, entry);
                 note_flags(cx, entry, peer.seat, said);
-                let old = tally_of(&mut entry.talk, said.step).get(peer.seat);
+                let old = entry.talk.words(said.step).get(peer.seat);
                 if old.is_none_or(|old| is_newer(peer.seat, said, &batch.viewpoint, old)) {
                     firsts += usize::from(old.is_none());
                     keep(cx, entry, peer.seat, said, Proof::InBatch(kept.clone(), place));
                     news.push((handle, said.step));
                 }
-                table.wake(Stage::Agree, handle);
+                if !can_wait(entry, said) {
+                    table.wake(Stage::Agree, handle);
+                }
             }
         }
         // A peer's first vote and first ack on each entry are all that can keep its batches in memory or in
         // the log, so padding gains it nothing.
         if batch_bytes(&batch) > firsts * PATH_BYTES {
             for (handle, step) in news {
-                let tally = tally_of(&mut table[handle].talk, step);
-                if let Some(Heard { round, proof }) = tally.remove(peer.seat) {
-                    tally.insert(peer.seat, Heard { round, proof: proof.alone() });
-                }
+                table[handle].talk.words(step).detach(peer.seat);
             }
         }
         for handle in repeated {
@@ -160,7 +182,7 @@ impl Agreement {
             (Some(state), Show::Certificate(shown)) => Some(shown.round) > state.rounds().cert(),
             (Some(_), Show::Verdict(_)) => true,
         };
-        if !is_news || !is_current(cx, stamp) {
+        if !is_news || !current(cx).contains(&stamp.ts) {
             return;
         }
         let shard = cx.me.shard;
@@ -186,9 +208,11 @@ impl Agreement {
 
 fn keep(cx: &mut Context, entry: &mut Entry, peer: Seat, said: &Said, proof: Proof) {
     let talk = &mut entry.talk;
-    tally_of(talk, said.step).insert(peer, Heard { round: said.round, proof });
-    if talk.vouched_at.is_none() && talk.votes.count(|vote| vote.round == 0) >= VOUCH {
+    talk.words(said.step).insert(peer, said.round, proof);
+    if talk.vouched_at.is_none() && talk.votes.in_first_round() >= VOUCH {
         talk.vouched_at = Some(cx.now);
     }
-    equivocation::compare(cx, entry, peer);
+    if talk.is_split() {
+        equivocation::compare(cx, entry, peer);
+    }
 }

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
-use ledgerline_protocol::{Reason, Round, Stamp, Tally, Timestamp};
+use ledgerline_protocol::{Reason, Round, Stamp, Timestamp};
 
 use crate::context::Context;
 use crate::io::Event;
@@ -79,7 +79,7 @@ fn gives_up_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<Reason>
 fn forget_if_rekeyed(cx: &Context, entry: &mut Entry) {
     let version = cx.charter.at(entry.stamp.ts).version();
     if std::mem::replace(&mut entry.talk.heard_under, version) != version {
-        (entry.talk.votes, entry.talk.acks) = (Tally::default(), Tally::default());
+        entry.talk.forget_words();
     }
 }
 
@@ -96,8 +96,9 @@ impl Agreement {
                 telling::answer_asker(cx, entry, asker, is_new);
             }
         }
+        let first_wait = first_round::shortest_wait(cx);
         while let Some(handle) = table.next_for(Stage::Agree) {
-            self.advance(cx, table, handle);
+            self.advance(cx, table, handle, first_wait);
         }
     }
 
@@ -116,7 +117,13 @@ impl Agreement {
         }
     }
 
-    fn advance(&mut self, cx: &mut Context, table: &mut Table, handle: Handle) {
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        table: &mut Table,
+        handle: Handle,
+        first_wait: Option<Duration>,
+    ) {
         self.budgets.refund_if_real(cx, &mut table[handle]);
         let stamp = table[handle].stamp;
         let may_speak = cx.may_speak_of(stamp);
@@ -131,8 +138,13 @@ impl Agreement {
             }
             table.count_acks(cx, handle);
         }
-        if table[handle].state().verdict().is_some() {
-            telling::announce_verdict(cx, &mut table[handle]);
+        let entry = &mut table[handle];
+        let owes_ack = !may_speak && entry.rounds().cert().is_some();
+        let quiet_until = first_wait.and_then(|wait| first_round::quiet_until(entry, wait));
+        if entry.state().verdict().is_some() {
+            telling::announce_verdict(cx, entry);
+        } else if let Some(at) = quiet_until.filter(|at| cx.now < *at && !owes_ack) {
+            self.alarms.set_first(table, handle, at);
         } else if may_speak {
             let due = [give_up(cx, table, handle), telling::repeat(cx, table, handle)];
             if let Some(at) = due.into_iter().chain([want_part(cx, table, handle)]).flatten().min()

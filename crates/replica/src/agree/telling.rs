@@ -85,12 +85,12 @@ pub(crate) const SHOW_WORK_BYTES: usize = 4 * OVERLAP * PATH_BYTES;
 
 /// Whether nothing that a replica has said in its present start shows it to have our certificate.
 fn lacks_certificate(cx: &Context, entry: &Entry, seat: Seat) -> bool {
-    let start_in = |heard: &Heard| heard.proof.viewpoint().map(|it| it.start_of(seat));
-    let heard = [&entry.talk.acks, &entry.talk.votes].map(|tally| tally.get(seat));
+    let start_in = |heard: Heard| heard.proof.viewpoint().map(|it| it.start_of(seat));
+    let heard = [&entry.talk.acks, &entry.talk.votes].map(|words| words.get(seat));
     // We may have missed its `Hello`.
     let newest = heard.into_iter().flatten().filter_map(start_in).max();
     let start = newest.max(Some(cx.gate.hard_state().hello_of(seat)));
-    let [ack, vote] = heard.map(|heard| heard.filter(|it| start_in(it) == start));
+    let [ack, vote] = heard.map(|heard| heard.filter(|it| start_in(*it) == start));
     let shown = ack.map(|ack| ack.round).max(vote.and_then(|vote| vote.round.checked_sub(2)));
     shown < entry.rounds().cert()
 }
@@ -110,7 +110,7 @@ fn show_certificate(cx: &mut Context, entry: &Entry, is_chosen: impl Fn(ReplicaI
 /// Its fourth vote may then be the liar's, or one that its voter has since replaced, which the rest never counted.
 pub(super) fn show_if_late(cx: &mut Context, entry: &mut Entry) {
     let cert = entry.rounds().cert();
-    let is_split = || entry.talk.votes.count(|vote| Some(vote.round) != cert) >= VOUCH;
+    let is_split = || entry.talk.votes.outside(cert) >= VOUCH;
     if cert >= Some(FIRST_SHOWN_ROUND) || is_split() {
         entry.talk.shown_at.get_or_insert(cx.now);
         show_certificate(cx, entry, |_| true);

@@ -41,8 +41,6 @@ impl<S: Store> Replica<S> {
         self.inbox = inbox;
         lap(&mut self.laps, "requests");
         // After the parts, so that a peer seldom has to pay for naming one.
-        let said = batches.iter().flat_map(|(_, batch)| &batch.batch().said);
-        self.table.warm_entries(said.map(|said| said.stamp));
         for (peer, batch) in batches {
             self.agreement.hear(&mut self.cx, &mut self.table, peer, batch);
         }

@@ -15,6 +15,7 @@ mod rounds;
 mod spill;
 mod talk;
 mod warming;
+mod words;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut, Range, RangeBounds};
@@ -32,7 +33,8 @@ pub(crate) use entries::Handle;
 pub(crate) use entry::Entry;
 pub(crate) use pending::{Fetching, Pending};
 pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs};
-pub(crate) use talk::{Heard, Talk};
+pub(crate) use talk::Talk;
+pub(crate) use words::{Heard, Words};
 
 /// A stage that is woken by handle. Voting goes by the order of stamps.
 #[derive(Clone, Copy)]

@@ -1,26 +1,13 @@
 //! An entry's way through the rounds. `safety/rounds.rs` says what is allowed, and the stages say when.
 
-use ledgerline_protocol::quorum::OVERLAP;
-use ledgerline_protocol::{Certificate, Reason, Round, Said, Step, Tally, Verdict, Verified};
+use ledgerline_protocol::{Certificate, Reason, Round, Said, Step, Verdict, Verified};
 
-use super::{Handle, Heard, Proofs, Stage, Table};
+use super::{Handle, Proofs, Stage, Table};
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::rounds::{Claim, Rounds};
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Ballot;
-
-/// A quorum in step among what was `heard`, of a round that is later than `after`.
-fn quorum(heard: &Tally<Heard>, after: Option<Round>) -> Option<(Round, Proofs)> {
-    if heard.len() < OVERLAP {
-        return None;
-    }
-    // Six replicas have no two rounds with four words each.
-    let round = *heard.by(|it| Some(it.round)).agreed_by(OVERLAP)?;
-    let matching = |it| Heard::viewpoint_in(it, round);
-    let quorum = (Some(round) > after).then(|| heard.quorum(matching))??;
-    Some((round, Proofs::new(heard.of(quorum).map(|it| it.proof.clone()))))
-}
 
 impl Table {
     /// Casts our vote of round 0, or gives that round up. The entry [may vote](super::Entry::may_vote).
@@ -87,13 +74,13 @@ impl Table {
     /// Stores a newer certificate, if the votes that were heard make one. Says whether they do.
     pub fn count_votes(&mut self, cx: &mut Context, handle: Handle) -> bool {
         let entry = &self[handle];
-        let found = quorum(&entry.talk.votes, entry.rounds().cert());
+        let found = entry.talk.votes.quorum(entry.rounds().cert());
         found.is_some_and(|(round, proofs)| self.certify(cx, handle, round, proofs))
     }
 
     /// Stores the verdict, if the acks that were heard make one. Says whether they do.
     pub fn count_acks(&mut self, cx: &mut Context, handle: Handle) -> bool {
-        let found = quorum(&self[handle].talk.acks, None);
+        let found = self[handle].talk.acks.quorum(None);
         found.is_some_and(|(round, proofs)| self.conclude(cx, handle, round, proofs))
     }
 
@@ -136,7 +123,8 @@ impl Table {
             }
             self.record_with(cx, handle, Fact::verdict(round), Some(acks));
             let talk = &mut self[handle].talk;
-            (talk.votes, talk.acks, talk.owes_verdict) = (Tally::default(), Tally::default(), true);
+            talk.forget_words();
+            talk.owes_verdict = true;
             self.wake(Stage::Resolve, handle);
         }
         is_news

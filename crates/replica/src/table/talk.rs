@@ -1,24 +1,10 @@
 //! What a replica has said and heard of one part in this start. It is spilled, but never logged.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Reason, Round, Seat, Tally, Timestamp, Viewpoint};
+use ledgerline_protocol::{Reason, Seat, Step, Timestamp};
 
-use super::Proof;
+use super::Words;
 use crate::safety::rounds::Claim;
-
-/// A signed vote or ack.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Heard {
-    pub round: Round,
-    pub proof: Proof,
-}
-
-impl Heard {
-    /// What its signer knew, if it is of this `round`.
-    pub fn viewpoint_in(&self, round: Round) -> Option<&Viewpoint> {
-        self.proof.viewpoint().filter(|_| self.round == round)
-    }
-}
 
 /// Times are by our own clock.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -32,8 +18,8 @@ pub(crate) struct Talk {
     pub repeated_at: Timestamp,
     pub voted_yes_at: Option<Timestamp>,
     /// Each replica's newest vote and ack, our own included, until there is a verdict.
-    pub votes: Tally<Heard>,
-    pub acks: Tally<Heard>,
+    pub votes: Words,
+    pub acks: Words,
     /// The version of the charter whose keys those were checked against.
     pub heard_under: u32,
     /// Why each replica that gave a reason voted no.
@@ -59,6 +45,22 @@ pub(crate) struct Talk {
 impl Talk {
     pub fn said(&self) -> Option<Claim> {
         self.said
+    }
+
+    pub fn words(&mut self, step: Step) -> &mut Words {
+        match step {
+            Step::Vote => &mut self.votes,
+            Step::Ack => &mut self.acks,
+        }
+    }
+
+    pub fn forget_words(&mut self) {
+        (self.votes, self.acks) = Default::default();
+    }
+
+    /// Whether any replica has been heard in a round after the first.
+    pub fn is_split(&self) -> bool {
+        self.votes.in_later_rounds() + self.acks.in_later_rounds() > 0
     }
 
     pub fn reason_of(&self, seat: Seat) -> Option<Reason> {

@@ -2,7 +2,7 @@
 
 use ledgerline_protocol::{Item, Key, Message, Query, Request, Stamp, Target, Write};
 
-use super::{Entry, Table};
+use super::{Entry, Handle, Table};
 use crate::context::Context;
 use crate::state::{Claims, Warming, warm};
 
@@ -16,8 +16,10 @@ const WARMED_VOTES: usize = 256;
 /// Of fields that lie all over it.
 fn touch_entry(entry: &Entry) -> usize {
     let Entry { stamp, talk, pending, askers, proofs, lock, charge, .. } = entry;
-    let heard =
-        talk.votes.len() + talk.acks.len() + talk.reasons.len() + talk.wakes_at.iter().len();
+    let heard = talk.votes.in_first_round()
+        + talk.acks.in_first_round()
+        + talk.reasons.len()
+        + talk.wakes_at.iter().len();
     let kept = pending.validity.iter().len()
         + pending.awaited_writer.iter().len()
         + pending.answered.len();
@@ -70,8 +72,20 @@ impl Table {
         cx.ledger.sealed_rows().warm(claims.map(|claim| claim.key));
     }
 
+    /// For hearing of these.
+    pub fn warm_words(&self, handles: impl Iterator<Item = Handle>) {
+        let touch = |it: &Entry| {
+            let talk = &it.talk;
+            talk.votes.in_first_round()
+                + talk.acks.in_first_round()
+                + talk.wakes_at.iter().len()
+                + it.rounds().next() as usize
+        };
+        warm(handles.map(|handle| touch(&self[handle])));
+    }
+
     /// Returns those that are in memory.
-    pub fn warm_entries(&self, stamps: impl Iterator<Item = Stamp>) -> Warming<&Entry> {
+    fn warm_entries(&self, stamps: impl Iterator<Item = Stamp>) -> Warming<&Entry> {
         let entries = Warming::from_iter(stamps.filter_map(|stamp| self.entries.guess(&stamp)));
         warm(entries.iter().map(|entry| touch_entry(entry)));
         entries
