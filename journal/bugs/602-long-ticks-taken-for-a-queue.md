@@ -16,6 +16,9 @@ unless it is slower than that. Then only the client's limit of 700 ms on a round
 | before, for 24 s | 52.3% | 1.66 s |
 | after, for 56 s | 99.88%, and the rest were conflicts | 208 ms |
 
+A real overload is handled as before. On those cores, `--shards 1 --rate 3000 --surge 5 --seconds 24 --traffic even` saved 3,013 and 3,187
+a second before, and 3,098 and 3,270 after, in alternate runs. No outcome was unknown. The later build had other changes too.
+
 No run has had a slow disk, and the simulator's driver states no idle time.
 
 **Other ways.** Leaving out all of the wait for the log would hide an overloaded disk. Taking the quickest recent sync for the latency would
