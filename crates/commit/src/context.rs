@@ -6,6 +6,7 @@ use ledgerline_protocol::quorum::{BLOCKING, OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{Refusal, ReplicaId, Request, Timestamp, Verifier};
 
 use crate::health::HealthRecords;
+use crate::priorities::Priorities;
 
 /// How soon replicas that say they are not ready are asked again. They have answered, so backing off
 /// would spare them little, and would outlast a lease that they had lost only for a moment.
@@ -14,6 +15,7 @@ pub(crate) const NOT_READY_FOR: Duration = Duration::from_millis(100);
 pub(crate) struct Context<'a> {
     pub now: Timestamp,
     pub health: &'a mut HealthRecords,
+    pub priorities: &'a mut Priorities,
     pub verifier: &'a mut Verifier,
     pub requests: &'a mut Vec<(ReplicaId, Request)>,
 }

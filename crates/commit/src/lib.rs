@@ -16,6 +16,7 @@
 //! | `lookup` | headers, seals, health, and the links of the charter's chain |
 //! | `context` | what a task has to work with during one step |
 //! | `roll_call` | waiting until what was sent has arrived |
+//! | `priorities` | the keys at which calls that keep losing are to go first |
 //! | `health` | what experience says of each replica; it affects speed, and never safety |
 //! | `done` | how a task ends |
 
@@ -24,6 +25,7 @@ mod done;
 mod health;
 mod inquiries;
 mod lookup;
+mod priorities;
 mod read;
 mod roll_call;
 mod session;

@@ -7,9 +7,9 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    AuditQuery, Charter, Check, ClockOffset, Finding, Header, Key, Level, PROBE, Query,
+    AuditQuery, Charter, Check, ClockOffset, Finding, Header, Key, KeyRange, Level, PROBE, Query,
     ReceiptsQuery, Refusal, ReplicaId, Reply, Request, ShardId, Stamp, Subject, Submission, Tag,
-    Target, Timestamp, TransactionId, Verifier,
+    Target, Timestamp, TransactionId, Use, Verifier,
 };
 
 use crate::context::Context;
@@ -17,6 +17,7 @@ use crate::done::{Done, Doubt, Idle, ReadError};
 use crate::health::{HealthRecords, QueueDelay};
 use crate::inquiries::Inquiries;
 use crate::lookup::{Follower, Lookup, Question};
+use crate::priorities::Priorities;
 use crate::read::{Breadth, Checker, QuietReads, Read, Share};
 use crate::roll_call::RollCall;
 use crate::task::{Machine, Task};
@@ -50,6 +51,7 @@ pub struct Session {
     inquiries: Inquiries,
     announcements: Announcements,
     quiet_reads: QuietReads,
+    priorities: Priorities,
     tasks: HashMap<Tag, Task>,
     /// More than one task may be after the same transaction.
     settling: HashMap<TransactionId, Vec<Tag>>,
@@ -91,6 +93,7 @@ impl Session {
             inquiries: Inquiries::default(),
             announcements: Announcements::default(),
             quiet_reads: QuietReads::default(),
+            priorities: Priorities::default(),
             tasks: HashMap::default(),
             settling: HashMap::default(),
             timers: BTreeSet::new(),
@@ -181,8 +184,19 @@ impl Session {
     }
 
     /// Ends in [`Done::Read`].
-    pub fn read(&mut self, mut query: Query, breadth: Breadth, deadline: Timestamp) -> Tag {
-        let tag = self.new_tag();
+    pub fn read(&mut self, query: Query, breadth: Breadth, deadline: Timestamp) -> Tag {
+        self.read_in(None, query, breadth, deadline)
+    }
+
+    /// The same. If writes hold it up, it [asks for priority](Self::ask_for_priority) for its `call`.
+    pub fn read_in(
+        &mut self,
+        call: Option<Tag>,
+        mut query: Query,
+        breadth: Breadth,
+        deadline: Timestamp,
+    ) -> Tag {
+        let (tag, call) = (self.new_tag(), call.filter(|_| self.offers_priority()));
         let placing = query.placing(&self.charter, self.clock_offset.to_theirs(self.present));
         match query.target.shard(placing) {
             Ok(shard) => {
@@ -191,6 +205,7 @@ impl Session {
                 }
                 let read = Read::new(
                     tag,
+                    call,
                     query,
                     breadth,
                     self.health.readers(shard, self.last_step),
@@ -202,6 +217,36 @@ impl Session {
                 self.reject(tag, Done::Read(Err(ReadError::Refused(Refusal::Denied(violation)))))
             }
         }
+    }
+
+    /// Adds to the keys at which a `call` has priority, and renews the rest in their shards. The caller numbers its
+    /// calls, and must [end](Self::end_priority) this. Below level 3 it does nothing.
+    pub fn ask_for_priority(&mut self, call: Tag, uses: impl IntoIterator<Item = (Key, Use)>) {
+        if !self.offers_priority() {
+            return;
+        }
+        let placing = self.charter.placing_at(self.clock_offset.to_theirs(self.present));
+        for (key, how) in uses {
+            let Ok(shard) = how.target(&key).shard(placing) else { continue };
+            let key = match how {
+                Use::Scan => placing.stored_range(&KeyRange::prefix(key), shard).prefix,
+                Use::Read | Use::Update => key,
+            };
+            self.priorities.add(call, shard, key, how);
+        }
+    }
+
+    pub fn has_priority(&self, call: Tag) -> bool {
+        self.priorities.has(call)
+    }
+
+    /// Says whether the call had any.
+    pub fn end_priority(&mut self, call: Tag) -> bool {
+        self.priorities.end(call)
+    }
+
+    fn offers_priority(&self) -> bool {
+        self.charter.level_at(self.clock_offset.to_theirs(self.present)) >= Level::THIRD
     }
 
     /// The newest tag that has been given out. They only grow.
@@ -468,7 +513,7 @@ impl Session {
     /// When to call [`step`](Self::step) even if nothing arrives. It may be in the past.
     pub fn next_wake(&self) -> Timestamp {
         let is_idle = self.inbox.is_empty() && self.stirred.is_empty() && self.rejected.is_empty();
-        if !is_idle || !self.announcements.owed.is_empty() {
+        if !is_idle || !self.announcements.owed.is_empty() || self.priorities.have_changed() {
             return self.last_step;
         }
         let timer = self.timers.first().map_or(Timestamp::NEVER, |(wake, _)| *wake);
@@ -481,12 +526,18 @@ impl Session {
         (self.last_step, self.present) = (now, now);
         let requests = std::mem::take(&mut self.announcements.owed);
         let mut step = Step { requests, done: std::mem::take(&mut self.rejected), idle: vec![] };
+        self.priorities.tell(self.charter.timing(), now, &mut step.requests);
         step.requests.extend(self.follower.ask(now, &self.charter));
         if verifier.charter().version() < self.charter.version() {
             verifier.follow(self.charter.clone());
         }
-        let mut context =
-            Context { now, health: &mut self.health, verifier, requests: &mut step.requests };
+        let mut context = Context {
+            now,
+            health: &mut self.health,
+            priorities: &mut self.priorities,
+            verifier,
+            requests: &mut step.requests,
+        };
 
         self.queued.clear();
         for (tag, from, reply) in self.inbox.drain(..) {

@@ -30,6 +30,7 @@ pub mod merkle;
 mod message;
 mod part;
 mod peer;
+mod priority;
 mod proof;
 mod proof_kind;
 pub mod quorum;
@@ -79,6 +80,7 @@ pub use message::{
 };
 pub use part::{Contents, Part, Salt};
 pub use peer::{Beacon, Page, PageQuery, Peer, Selection, Show, Watermark};
+pub use priority::{Priority, Use};
 pub use proof::{Proof, ShardProof};
 pub use proof_kind::ProofKind;
 pub use read::{Answer, Entry, Query, Row, Target, scan_version};

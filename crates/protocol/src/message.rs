@@ -12,8 +12,8 @@ use crate::quorum::REPLICAS;
 use crate::{
     Amendment, Answer, AuditAnswer, AuditQuery, Check, CommitsPage, CommitsQuery, Contradiction,
     Digest, Entry, Epoch, Evidence, Finding, Freezes, Garbled, Header, Key, Levels, Macs, Part,
-    Peer, Query, Receipt, Receipts, ReceiptsQuery, Relayed, ReplicaId, Revocation, Seal, Seat,
-    ShardId, Signed, Stamp, Timestamp, TransactionId, Verdict, Viewpoint, Violation,
+    Peer, Priority, Query, Receipt, Receipts, ReceiptsQuery, Relayed, ReplicaId, Revocation, Seal,
+    Seat, ShardId, Signed, Stamp, Timestamp, TransactionId, Verdict, Viewpoint, Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -129,6 +129,11 @@ pub enum Request {
     Commits {
         tag: Tag,
         query: CommitsQuery,
+    },
+    /// From level 3. It takes the place of any that this `call` has, so an empty one ends that. It has no reply.
+    Priority {
+        call: Tag,
+        priority: Priority,
     },
 }
 
@@ -335,6 +340,9 @@ pub enum Reason {
     Succession,
     #[error("it raises the charter to a level that the replica does not speak")]
     Level,
+    /// From level 3.
+    #[error("a call that has kept losing has priority at a key that it writes")]
+    Priority,
 }
 
 /// Why a replica did not take a request.

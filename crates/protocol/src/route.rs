@@ -43,6 +43,7 @@ impl Request {
             | Request::FindHeader { .. }
             | Request::Receipts { .. }
             | Request::Freeze(_)
+            | Request::Priority { .. }
             | Request::Audit { .. } => false,
         }
     }
@@ -67,6 +68,7 @@ impl Request {
             | Request::Amendment { .. }
             | Request::Freeze(_)
             | Request::Commits { .. }
+            | Request::Priority { .. }
             | Request::Freezes { .. } => None,
         }
     }

@@ -7,11 +7,11 @@ use ledgerline_protocol::{
     Answer, AuditAnswer, AuditQuery, Batch, Beacon, Change, Check, CommitsPage, CommitsQuery,
     Contents, Digest, Entries, Entry, Epoch, Evidence, FeedPage, FeedQuery, Finding, Footing,
     Freezes, Garbled, HandOver, Handed, Header, Heading, Health, Holding, Item, KeyRange, Lack,
-    Level, Levels, Listed, Message, Page, PageQuery, Part, Peer, Phase, Place, Position, Query,
-    Quiet, Reached, Reason, Reasons, ReceiptsQuery, Refusal, Reply, Request, Rest, Revocation, Row,
-    Said, Scan, Seal, Seat, Selection, ShardId, Show, Signed, Sought, Statement, Step, Stranded,
-    Subject, TablePage, TableQuery, TableRow, Tallies, Target, Version, Violation, Walk, Watermark,
-    Welcome,
+    Level, Levels, Listed, Message, Page, PageQuery, Part, Peer, Phase, Place, Position, Priority,
+    Query, Quiet, Reached, Reason, Reasons, ReceiptsQuery, Refusal, Reply, Request, Rest,
+    Revocation, Row, Said, Scan, Seal, Seat, Selection, ShardId, Show, Signed, Sought, Statement,
+    Step, Stranded, Subject, TablePage, TableQuery, TableRow, Tallies, Target, Use, Version,
+    Violation, Walk, Watermark, Welcome,
 };
 
 use crate::{
@@ -29,7 +29,12 @@ pub fn messages() -> Vec<(String, Message)> {
     let peers = [on_transactions(), on_seals(), on_restarts()].concat();
     let first = [named("request", requests()), named("reply", replies()), named("peer", peers)];
     let delay = vec![("queue-delay", Reply::QueueDelay { ms: 70 }.into())];
-    let later = on_freezes().into_iter().chain(on_revivals()).chain([("reply", delay)]);
+    let uses =
+        [("note/r0/m0/1", Use::Read), ("note/r0/m0/2", Use::Update), ("note/r0/m0/", Use::Scan)];
+    let priority = Priority(uses.map(|(key, how)| (key.into(), how)).into());
+    let priority = vec![("priority", Request::Priority { call: 10, priority }.into())];
+    let later = on_freezes().into_iter().chain(on_revivals());
+    let later = later.chain([("reply", delay), ("request", priority)]);
     first.into_iter().chain(later.map(|(family, it)| named(family, it))).flatten().collect()
 }
 

@@ -63,6 +63,9 @@ impl Member {
         run.learn_charter().await?;
         loop {
             let view = run.begin();
+            if run.losses.needs_slot() {
+                Box::pin(run.prefetch(&view)).await;
+            }
             let result = work(view.clone()).await;
             let mut rw_set = view.end();
             if run.reruns_in_turn(&rw_set) {
@@ -153,6 +156,7 @@ impl Run<'_> {
 
     async fn save(&mut self, rw_set: &ReadWriteSet) -> Result<Effect, Setback> {
         self.take_turn(rw_set)?;
+        self.renew_priority(rw_set);
         if self.has_company()
             && let Some(outcome) = Box::pin(self.join(rw_set)).await
         {

@@ -21,7 +21,11 @@ impl Run<'_> {
     /// Gets ready for another attempt, or says why there is not to be one.
     pub async fn recover(&mut self, setback: Setback, rw_set: &ReadWriteSet) -> Result<(), Error> {
         self.call.note_retry();
-        match self.retry.after(&setback, self.call.take_waited_for_key(), now()) {
+        let next = self.retry.after(&setback, self.call.take_waited_for_key(), now());
+        if let Next::Contest { .. } = next {
+            self.note_loss(rw_set);
+        }
+        match next {
             Next::Fail(error) => Err(error.named(self.link.charter())),
             Next::Regroup { room } => {
                 self.room = self.room.min(room);
@@ -65,7 +69,8 @@ impl Run<'_> {
                 ticket.lost(read.version());
             }
         }
-        if source == Source::Check || source == Source::Votes && reason != Some(Reason::Overtaken) {
+        let was_judged = !matches!(reason, Some(Reason::Overtaken | Reason::Priority));
+        if source == Source::Check || source == Source::Votes && was_judged {
             self.check_assumptions(rw_set).await?;
         }
         // The fault may lie with a key of its own, so it reads afresh outside its turn.
@@ -81,13 +86,15 @@ impl Run<'_> {
     /// Gives up if there is no time for another attempt, after any pause.
     async fn back_off(&self, pauses: bool) -> Result<(), Error> {
         let pause = if pauses { self.retry.pause(rand::random()) } else { Duration::ZERO };
+        let clock = (self.link.charter().timing(), self.link.now());
+        let pause = self.retry.fit_to_slot(pause, self.losses.needs_slot(), clock);
         if now() + pause >= self.reading_deadline()
             && !self.checks.is_confirmed(self.retry.attempts + 1)
         {
             return Err(self.retry.cause());
         }
         // With a key found taken, the next attempt is no race, and only settles the answer.
-        if pauses && self.taken.is_empty() && !self.checks.is_in_step() {
+        if !pause.is_zero() && self.taken.is_empty() && !self.checks.is_in_step() {
             tokio::time::sleep(pause).await;
         }
         Ok(())

@@ -9,6 +9,7 @@ use ledgerline_protocol::{Draft, Entry, Key, Tag, Timestamp, Write};
 use super::batch::{Batch, MOST_CALLS, Progress};
 use super::checks::Checks;
 use super::idempotency::Idempotency;
+use super::losses::Losses;
 use super::member::Member;
 use super::options::Options;
 use super::read_cache::Recalled;
@@ -41,6 +42,7 @@ pub(super) struct Run<'a> {
     pub taken: BTreeMap<Key, Entry>,
     /// Since a conflict, it is first among this client's transactions that update these keys.
     pub tickets: Vec<Ticket>,
+    pub losses: Losses,
     pub batch_on: Option<Key>,
     /// The most calls that it will be one of in a transaction.
     pub room: usize,
@@ -48,6 +50,12 @@ pub(super) struct Run<'a> {
     pub found_absent: Option<Vec<Key>>,
     /// If it is not a call, but a batch of them.
     sends: Option<Progress>,
+}
+
+impl Drop for Run<'_> {
+    fn drop(&mut self) {
+        self.call.end_priority();
+    }
 }
 
 /// About what its parts will come to, once they are built.
@@ -77,6 +85,7 @@ impl<'a> Run<'a> {
             began_under: link.governing_version(),
             taken: BTreeMap::new(),
             tickets: Vec::new(),
+            losses: Losses::default(),
             batch_on: options.batch_on.clone(),
             room: if options.batch_on.is_some() { MOST_CALLS } else { 1 },
             found_absent: None,

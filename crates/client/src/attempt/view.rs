@@ -140,6 +140,13 @@ impl View {
         Ok(self.rw_set().see(key, entry))
     }
 
+    /// Reads a record that the attempt may want. If that fails, so will the attempt's own read.
+    pub(super) async fn prefetch(&self, key: &Key) {
+        if let Ok(entry) = self.member.link.read_key(self.target(key), &self.reading).await {
+            self.rw_set().known.insert(key.clone(), entry);
+        }
+    }
+
     /// Reads a committed version of a record, which does not become part of the transaction.
     pub async fn peek(&self, key: Key) -> Result<Entry, Error> {
         self.note(self.member.link.read_entry(key, &self.reading).await)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_commit::{Breadth, Session};
-use ledgerline_protocol::{Reason, Refusal, Timestamp};
+use ledgerline_protocol::{Priority, Reason, Refusal, Timestamp, Timing};
 
 use super::deadlines::Deadlines;
 use super::setback::{Setback, Source};
@@ -18,6 +18,9 @@ const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
 
 /// A call that has spent more than this share of its time without a quorum had too little left to blame its rivals.
 const OUTAGES_SHARE: f64 = 0.75;
+
+/// A call asks for priority once it has lost so many races, or one that took it [too long](Priority::due_after).
+const LOSSES_BEFORE_PRIORITY: u32 = 2;
 
 /// What a call does after a setback.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,6 +89,10 @@ pub struct Retry {
     pub uncovered: u32,
     /// Whether the latest abort was put down to a stale read.
     was_stale: bool,
+    /// The races that it has lost to other clients.
+    losses: u32,
+    /// Whether the latest attempt made way for another call's priority, which is no such loss.
+    has_yielded: bool,
     blamed: Blamed,
     /// The latest want of a quorum, and how long the call has waited for quorums in all.
     waited_out: Option<(Outage, Duration)>,
@@ -106,6 +113,8 @@ impl Retry {
             overtaken: 0,
             uncovered: 0,
             was_stale: false,
+            losses: 0,
+            has_yielded: false,
             blamed: Blamed::Outage(Outage::Late),
             waited_out: None,
             met_no_room: false,
@@ -162,6 +171,7 @@ impl Retry {
         if source != Source::Sibling {
             self.was_stale = source == Source::Votes && reason == Some(Reason::StaleRead);
         }
+        self.has_yielded = reason == Some(Reason::Priority);
         let was_overtaken = reason == Some(Reason::Overtaken);
         match (error, source) {
             (_, Source::Batch { .. }) if now >= self.deadlines.sending => Next::Fail(self.cause()),
@@ -172,7 +182,8 @@ impl Retry {
             (Error::Conflict, Source::Sibling) => Next::Queue,
             (Error::Conflict, _) => {
                 let yields = was_overtaken && self.overtaken > 0;
-                self.lose_race(was_aborted && !self.was_stale, now);
+                self.losses += u32::from(!self.has_yielded && reason != Some(Reason::Uncovered));
+                self.lose_race(was_aborted && !self.was_stale && !self.has_yielded, now);
                 Next::Contest { yields }
             }
             (Error::Unavailable(Outage::Overloaded | Outage::Late), _) => Next::Fail(self.cause()),
@@ -214,6 +225,34 @@ impl Retry {
     pub fn pause(&self, lot: f64) -> Duration {
         let most = (BACK_OFF_FIRST * (1 << (self.attempts - 1).min(16))).min(BACK_OFF_LAST);
         most.mul_f64(lot) + if self.met_outage { OUTAGE_PAUSE } else { Duration::ZERO }
+    }
+
+    /// Whether it is to ask for priority at what its latest attempt used.
+    pub fn needs_priority(&self, timing: &Timing) -> bool {
+        let is_late = self.ended.since(self.called_at) > Priority::due_after(timing);
+        self.losses >= if is_late { 1 } else { LOSSES_BEFORE_PRIORITY }
+    }
+
+    /// Fits a `pause` to the slots, given the replicas' `clock`. A write that has made way is back when the slot ends.
+    /// A call that `needs_slot` misses no slot by pausing, nor by an attempt that would run into one.
+    pub fn fit_to_slot(
+        &self,
+        pause: Duration,
+        needs_slot: bool,
+        (timing, clock): (&Timing, Timestamp),
+    ) -> Duration {
+        let slot = Priority::slot(timing, clock);
+        let (begins_in, ran_for) = (slot.start.since(clock), self.ended.since(self.began));
+        match (self.has_yielded, slot.contains(&clock)) {
+            (true, true) => pause.min(slot.end.since(clock)),
+            (true, false) => Duration::ZERO,
+            _ if !needs_slot || self.met_outage => pause,
+            (false, true) => pause.min(BACK_OFF_FIRST),
+            _ if pause + ran_for > begins_in && self.ended + begins_in < self.deadlines.sending => {
+                begins_in
+            }
+            _ => pause,
+        }
     }
 
     /// What the call ends in if it has no time for another attempt.

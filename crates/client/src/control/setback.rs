@@ -64,9 +64,11 @@ impl Setback {
             (Some(Reason::Denied(violation)), _) => violation.into(),
             (Some(Reason::Taken { shard, item, .. }), _) => key_of(sent, shard, item)
                 .map_or(Error::Conflict, |key| Error::AlreadyExists { key }),
-            (Some(Reason::StaleRead | Reason::Overtaken | Reason::Uncovered), _) | (None, None) => {
-                Error::Conflict
-            }
+            (
+                Some(Reason::StaleRead | Reason::Overtaken | Reason::Uncovered | Reason::Priority),
+                _,
+            )
+            | (None, None) => Error::Conflict,
             (Some(Reason::NoRoom), _) => Outage::NoRoom.into(),
             (Some(Reason::Level), _) => Outage::Level.into(),
             (Some(Reason::Succession), _) => Outage::Succession.into(),

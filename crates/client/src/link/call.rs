@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use futures::FutureExt;
-use ledgerline_protocol::{ShardId, Timestamp};
+use ledgerline_protocol::{Key, ShardId, Timestamp, Use};
 
 use super::driver::{Cargo, Ended, Start};
 use super::handle::Handle;
@@ -52,10 +52,11 @@ pub(crate) struct Call {
     pub driver: Handle,
     caller: Caller,
     watcher: Option<Arc<dyn Watcher>>,
-    number: u64,
+    pub number: u64,
     has_begun: AtomicBool,
     is_retrying: AtomicBool,
     waited_for_key: AtomicBool,
+    may_have_priority: AtomicBool,
 }
 
 impl Call {
@@ -70,6 +71,7 @@ impl Call {
             has_begun: has_begun.into(),
             is_retrying: false.into(),
             waited_for_key: false.into(),
+            may_have_priority: false.into(),
         })
     }
 
@@ -126,6 +128,37 @@ impl Call {
 
     pub fn note_wait_for_key(&self) {
         self.waited_for_key.store(true, Relaxed);
+    }
+
+    /// See [`Session::ask_for_priority`](ledgerline_commit::Session::ask_for_priority).
+    pub fn ask_for_priority(&self, uses: Vec<(Key, Use)>) {
+        let call = self.number;
+        self.note_priority();
+        self.driver.tell(move |session| session.ask_for_priority(call, uses));
+    }
+
+    /// The same, if it has some already.
+    pub fn renew_priority(&self, uses: impl FnOnce() -> Vec<(Key, Use)>) {
+        if self.may_have_priority.load(Relaxed) {
+            let (call, uses) = (self.number, uses());
+            self.driver.tell(move |session| {
+                if session.has_priority(call) {
+                    session.ask_for_priority(call, uses);
+                }
+            });
+        }
+    }
+
+    /// It has asked for priority, or one of its reads has taken so long that it may have.
+    pub fn note_priority(&self) {
+        self.may_have_priority.store(true, Relaxed);
+    }
+
+    pub fn end_priority(&self) {
+        if self.may_have_priority.load(Relaxed) {
+            let call = self.number;
+            self.driver.tell(move |session| _ = session.end_priority(call));
+        }
     }
 
     /// Whether it has been kept waiting for a key, since this was last asked.

@@ -418,6 +418,10 @@ impl Driver {
         &self.session
     }
 
+    pub fn session_mut(&mut self) -> &mut Session {
+        &mut self.session
+    }
+
     pub fn hurry(&mut self) {
         self.endpoint.get_mut().flush();
         self.endpoint.get_mut().flush_deferred(None);

@@ -66,6 +66,11 @@ impl Handle {
         _ = self.query(Driver::hurry).await;
     }
 
+    /// Tells the session something that has no answer.
+    pub fn tell(&self, tell: impl FnOnce(&mut Session) + Send + 'static) {
+        self.order(|driver| tell(driver.session_mut()));
+    }
+
     /// Looks at the session between two steps.
     pub async fn inspect<T: Send + 'static>(
         &self,

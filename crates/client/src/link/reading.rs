@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, ReadError, Session};
 use ledgerline_protocol::{
-    Answer, Charter, Check, Entry, Epoch, Header, Key, Proof, Query, Refusal, Report, ShardId,
-    Stamp, Tag, Target, Timestamp, Value, Verified, Violation,
+    Answer, Charter, Check, Entry, Epoch, Header, Key, Priority, Proof, Query, Refusal, Report,
+    ShardId, Stamp, Tag, Target, Timestamp, Value, Verified, Violation,
 };
 
 use super::call::Call;
@@ -85,14 +85,19 @@ impl Link {
         self.learn_charter_by(deadline).await?;
         in_time(deadline)?;
         let query = Query { target, at };
-        let shard = query.target.shard(query.placing(self.charter(), self.now()))?;
+        let (asked_at, number) = (self.now(), reading.call.as_ref().map(|call| call.number));
+        let shard = query.target.shard(query.placing(self.charter(), asked_at))?;
         let start = Box::new(move |session: &mut Session, _| {
-            Ok((session.read(query, breadth, deadline), None))
+            Ok((session.read_in(number, query, breadth, deadline), None))
         });
         let ended = match &reading.call {
             Some(call) => call.run(Some(call.demand(Trip::Read, [shard], deadline)), start).await,
             None => self.lanes.choose().run(None, start).await,
         };
+        let took = self.clock.offset().to_theirs(ended.at).since(asked_at);
+        if took >= Priority::due_after(self.charter().timing()) {
+            reading.call.iter().for_each(|call| call.note_priority());
+        }
         match ended.done? {
             Done::Read(Err(ReadError::Refused(Refusal::NotKept))) if at.is_some() => {
                 Err(Error::Expired(Expiry::Snapshot))

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use ledgerline_protocol::{Charter, Levels, MemberId, Party, SecretKey, Timestamp};
+use ledgerline_protocol::{Charter, Level, Levels, MemberId, Party, SecretKey, Timestamp};
 
 use super::chain::{Currency, SharedChain};
 use super::clock::Clock;
@@ -47,6 +47,10 @@ impl Link {
 
     pub fn governing_version(&self) -> u32 {
         self.charter().at(self.now()).version()
+    }
+
+    pub fn offers_priority(&self) -> bool {
+        self.charter().level_at(self.now()) >= Level::THIRD
     }
 
     /// The driver for the few questions that are not about data.

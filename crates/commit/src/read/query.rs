@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH, VOUCH_SEALED};
 use ledgerline_protocol::{
-    Answer, Digest, Entry, Key, KeyRange, Query, Quiet, Refusal, ReplicaId, Reply, Request, Seat,
-    ShardId, Stamp, TablePage, Tag, Target, Timestamp, Version,
+    Answer, Digest, Entry, Key, KeyRange, Priority, Query, Quiet, Refusal, ReplicaId, Reply,
+    Request, Seat, ShardId, Stamp, TablePage, Tag, Target, Timestamp, Use, Version,
 };
 
 use super::quiet::QuietRead;
@@ -61,6 +61,9 @@ impl Exchange {
 
 pub(crate) struct Read {
     tag: Tag,
+    /// The call that is to have priority if writes hold this up, until it has asked for that.
+    call: Option<Tag>,
+    asks_for_priority_at: Timestamp,
     shard: ShardId,
     query: Query,
     breadth: Breadth,
@@ -78,6 +81,7 @@ pub(crate) struct Read {
 impl Read {
     pub fn new(
         tag: Tag,
+        call: Option<Tag>,
         query: Query,
         breadth: Breadth,
         order: [Seat; REPLICAS],
@@ -85,6 +89,8 @@ impl Read {
     ) -> Read {
         Read {
             tag,
+            call,
+            asks_for_priority_at: Timestamp::NEVER,
             shard,
             query,
             breadth,
@@ -99,7 +105,7 @@ impl Read {
     }
 
     pub fn next_wake(&self) -> Timestamp {
-        self.timeout_at
+        self.timeout_at.min(self.asks_for_priority_at)
     }
 
     pub fn receive(&mut self, from: ReplicaId, reply: Reply, context: &mut Context) {
@@ -183,7 +189,29 @@ impl Read {
         if self.is_out_of_service() {
             self.timeout_at = self.timeout_at.min(context.now + NOT_READY_FOR);
         }
+        self.ask_for_priority(context);
         None
+    }
+
+    /// Beside writes that never stop, one read can take all of a call's time, so the call cannot wait until it has lost.
+    fn ask_for_priority(&mut self, context: &mut Context) {
+        self.asks_for_priority_at = Timestamp::NEVER;
+        let is_beaten =
+            |_: &Tag| (self.is_held() || self.disagreements > 0) && !self.is_of_a_seal();
+        let Some(call) = self.call.filter(is_beaten) else { return };
+        let (key, how) = match &self.query.target {
+            Target::Key(key) => (key, Use::Read),
+            Target::Turn { key, .. } => (key, Use::Update),
+            Target::Range { range, .. } => (&range.prefix, Use::Scan),
+            Target::Counter { .. } | Target::Changes(_) | Target::Table(_) => return,
+        };
+        let due_at = self.started + Priority::due_after(context.verifier.charter().timing());
+        if context.now < due_at && !context.priorities.has(call) {
+            self.asks_for_priority_at = due_at;
+        } else {
+            context.priorities.add(call, self.shard, key.clone(), how);
+            self.call = None;
+        }
     }
 
     /// Says whether it has timed out, and is not merely waiting for a long answer.

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 /// From the top down, as in the crate's documentation.
-const MODULES: [&str; 10] = [
+const MODULES: [&str; 11] = [
     "session.rs",
     "inquiries.rs",
     "task.rs",
@@ -13,6 +13,7 @@ const MODULES: [&str; 10] = [
     "lookup",
     "roll_call.rs",
     "context.rs",
+    "priorities.rs",
     "health",
     "done.rs",
 ];

@@ -89,6 +89,9 @@ pub(crate) const PARKED_READS: usize = 1_024;
 /// The keys and ranges in all of a member's checks that are waiting for a pause.
 pub(super) const PAUSED_ITEMS: usize = 2_048;
 
+/// The keys and prefixes at which all of a member's calls may have priority.
+pub(super) const PRIORITY_KEYS: usize = 2_048;
+
 /// The reservations that one member may have made, or renewed, within the life of one.
 pub(super) const RESERVED_KEYS: usize = 4_096;
 

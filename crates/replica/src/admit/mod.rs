@@ -10,6 +10,7 @@
 //! | `allowance` | its waiting reads, paused and reserved keys, and the locks that its waiting parts have met |
 //! | `lock_time` | the time for which its stalls keep others waiting |
 //! | `reservations` | its readers, while a write that they turned away tries again |
+//! | `priorities` | the keys at which its calls that keep losing go before new writes |
 //! | `pauses` | the time for which its readers of a counter keep adds waiting |
 //! | `room` | the memory that its transactions take |
 //! | `rates` | the reading and verifying that it asks for |
@@ -25,6 +26,7 @@ mod limits;
 mod lock_time;
 mod meter;
 mod pauses;
+mod priorities;
 mod quota;
 mod rates;
 mod reservations;
@@ -37,8 +39,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 use ledgerline_protocol::{
-    Address, Charter, Check, Decision, Endorsement, Header, Key, MemberId, Part, Party, Pause,
-    Reason, ReplicaId, ShardId, Stamp, Terms, Timestamp, Value, encode,
+    Access, Address, Charter, Check, Decision, Endorsement, Header, Key, MemberId, Part, Party,
+    Pause, Priority, Reason, ReplicaId, ShardId, Stamp, Terms, Timestamp, Timing, Value, encode,
 };
 
 use crate::safety::vote_rules::Validity;
@@ -160,6 +162,7 @@ pub(crate) struct Policy {
     locks_met: Allowance<LOCKS_MET>,
     lock_time: lock_time::LockTime,
     reservations: reservations::Reservations,
+    pub priorities: priorities::Priorities,
     pauses: pauses::Pauses,
     room: room::Room,
     rates: rates::Rates,
@@ -177,6 +180,7 @@ impl Policy {
             locks_met: Allowance::default(),
             lock_time,
             reservations,
+            priorities: priorities::Priorities::default(),
             pauses: pauses::Pauses::default(),
             room,
             rates: rates::Rates::new(shards),
@@ -312,6 +316,32 @@ impl Policy {
     pub fn reserved_until(&mut self, key: &Key, now: Timestamp) -> Option<Timestamp> {
         let (life, grace) = (self.timeouts.finisher_life(), self.timeouts.grace);
         self.reservations(now).ends_at(key, now, life, grace)
+    }
+
+    /// Objects to a write that is to make way for a call with priority. One that has a place in a queue or a
+    /// reservation has been waiting already, and a change to the charter may be the end of those who are in its way.
+    pub fn yield_to_priority(
+        &mut self,
+        (header, part): (&Header, &Part),
+        usage: &Usage,
+        timing: &Timing,
+        now: Timestamp,
+    ) -> Result<(), Objection> {
+        let (author, ts) = (header.author(), header.ts());
+        if self.priorities.is_empty()
+            || !Priority::slot(timing, ts).contains(&ts)
+            || usage.queued_at.is_some()
+            || !self.priorities.bar(author, part)
+            || part.charter_record().is_some()
+        {
+            return Ok(());
+        }
+        let reservations = self.reservations(now);
+        let mut writes = part.items.iter().filter(|item| item.access() == Access::Write);
+        match writes.any(|item| reservations.owner(&item.key) == Some(author)) {
+            true => Ok(()),
+            false => Err(Objection::Abort(Reason::Priority)),
+        }
     }
 
     /// We have voted, no if there is a `reason`. Only a yes keeps the permit.

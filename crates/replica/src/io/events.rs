@@ -48,6 +48,10 @@ events! {
     Abandoned "abandoned",
     /// Put off a vote, for a pause or because its author was overdrawn.
     HeldBack "held_back",
+    /// A call that keeps losing asked for priority at a busy key.
+    PriorityAsked "priority_asked",
+    /// Voted abort on a write that was to make way for such a call.
+    YieldedToPriority "yielded_to_priority",
     /// Voted abort on a part that cost too much to check.
     Throttled "throttled",
     /// Had a part wait in its author's backlog, because that member's quota was full.

@@ -168,6 +168,9 @@ impl<S: Store> Replica<S> {
             Request::Check { tag, round, check } => {
                 return reads.on_check(CheckRequest { from, tag, round, check });
             }
+            Request::Priority { call, priority } => {
+                return reads.on_priority(cx, (from, call), priority);
+            }
             Request::Prepare { header, part } => {
                 cx.events.note(Event::PartArrived);
                 reads.note_part(from, header.ts(), &part);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_commit::PARKED_FOR;
 use ledgerline_protocol::{
-    Access, Address, Key, MemberId, Part, Phase, Stamp, Tag, Target, Timestamp,
+    Access, Address, Key, MemberId, Part, Phase, Priority, Stamp, Tag, Target, Timestamp,
 };
 
 use super::serve::Read;
@@ -81,10 +81,20 @@ fn is_stuck(table: &Table, stamp: Stamp) -> bool {
     table.get(stamp).is_some_and(|it| it.is_stuck())
 }
 
-fn may_update(cx: &Context, member: MemberId, key: &Key) -> bool {
+pub(super) fn may_update(cx: &Context, member: MemberId, key: &Key) -> bool {
     let charter = cx.charter.at(cx.now);
     let both = charter.locate(key).ok().zip(charter.in_good_standing(member));
     both.is_some_and(|(location, member)| location.may_write(member))
+}
+
+/// Until when no turn is given, because its write would be refused for a reader's priority. That goes by the write's
+/// stamp, so the last turn before a slot is lost. One that has the key reserved is not refused.
+fn suspended_until(cx: &mut Context, key: &Key) -> Option<Timestamp> {
+    let slot = Priority::slot(cx.charter.timing(), cx.clock);
+    let is_suspended = slot.contains(&cx.clock)
+        && cx.policy.priorities.suspend_turns(key)
+        && cx.policy.reservations(cx.now).owner(key).is_none();
+    is_suspended.then(|| cx.now + slot.end.since(cx.clock))
 }
 
 impl Lines {
@@ -143,6 +153,11 @@ impl Lines {
                 self.wake(key, Timestamp::default());
             }
         }
+    }
+
+    /// A call's priority has begun or ended.
+    pub fn review(&mut self, priority: &Priority) {
+        priority.0.iter().for_each(|(key, _)| self.wake(key, Timestamp::default()));
     }
 
     fn wake(&mut self, key: &Key, at: Timestamp) {
@@ -253,9 +268,12 @@ impl Line {
             self.dismiss(Timestamp::NEVER, called);
         }
         if self.turn.is_none() {
+            if let Some(resumes_at) = suspended_until(cx, key) {
+                return self.call_readers(cx, key, called).into_iter().chain([resumes_at]).min();
+            }
             // Far from its replicas, a record can have an update waiting all the time.
-            if self.readers.keys().next().is_some_and(|it| it.0 + timeouts.readers_wait() <= cx.now)
-            {
+            let longest = cx.policy.timeouts.readers_wait();
+            if self.readers.keys().next().is_some_and(|it| it.0 + longest <= cx.now) {
                 self.call_readers(cx, key, called);
             }
             let Some((place, parked)) = self.updaters.first_key_value() else {

@@ -4,6 +4,7 @@ mod check;
 mod errands;
 mod feed;
 mod line;
+mod priority;
 mod serve;
 mod table_pages;
 mod table_scan;

@@ -1,14 +1,15 @@
 //! Answering a read, at once or when the write that it would miss has been decided.
 
 use ledgerline_protocol::{
-    Address, Answer, Epoch, Key, MemberId, Part, Phase, Query, Quiet, Refusal, Reply, Subject, Tag,
-    Target, Timestamp, Violation,
+    Address, Answer, Epoch, Key, MemberId, Part, Phase, Priority, Query, Quiet, Refusal, Reply,
+    Subject, Tag, Target, Timestamp, Violation,
 };
 use slab::Slab;
 
 use super::check::{CheckRequest, Checks};
 use super::errands::{errand_for, look_up};
 use super::line::Lines;
+use super::priority;
 use super::table_pages::TablePages;
 use crate::admit::{SHIFTS_WAITED, Scheduler};
 use crate::context::{Asker, Built, Context, MOST_ERRANDS, Report};
@@ -199,6 +200,10 @@ impl Reads {
         self.lines.note_part(from, ts, part);
     }
 
+    pub fn on_priority(&mut self, cx: &mut Context, call: (Address, Tag), priority: Priority) {
+        priority::on_priority(cx, &mut self.lines, call, priority);
+    }
+
     pub fn on_check(&mut self, request: CheckRequest) {
         self.checks.push(request);
     }
@@ -214,6 +219,7 @@ impl Reads {
             self.answer_late(cx, read, Some(report));
         }
         self.scheduler.retain(SHIFTS_WAITED, |_| true);
+        priority::end_lapsed(cx, &mut self.lines);
         let mut due = self.lines.advance(cx, table).into_iter().map(|it| (it.from.party(), it));
         while let Some(read) = cx.next_job(&mut self.scheduler, &mut due) {
             self.answer_late(cx, read, None);

@@ -85,6 +85,8 @@ pub(super) fn admit(cx: &mut Context, table: &mut Table, case: Case) -> Result<(
         cx.events.note(Event::ScanCutShort);
         return Err(Objection::Abort(Reason::Throttled));
     }
+    let usage = &table[handle].pending.usage;
+    cx.policy.yield_to_priority((header, part), usage, cx.charter.timing(), cx.now)?;
     // The locks are counted, and not visited.
     let locks = cx.ledger.locks().count(part);
     waiting::require_unswamped(cx, table, case, locks)?;

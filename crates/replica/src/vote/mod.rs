@@ -346,11 +346,16 @@ fn vote(cx: &mut Context, table: &mut Table, handle: Handle, vote: Result<Ballot
     table.cast(cx, handle, vote);
     let Some(reason) = reason else { return };
     table.set_lock(cx, handle, Lock::None);
-    if reason == Reason::Throttled {
-        cx.events.note(Event::Throttled);
+    match reason {
+        Reason::Throttled => cx.events.note(Event::Throttled),
+        Reason::Priority => cx.events.note(Event::YieldedToPriority),
+        _ => {}
     }
     // One that has only lost a race here often commits all the same.
-    let lost_race = matches!(reason, Reason::Overtaken | Reason::StaleRead | Reason::Taken { .. });
+    let lost_race = matches!(
+        reason,
+        Reason::Overtaken | Reason::StaleRead | Reason::Priority | Reason::Taken { .. }
+    );
     if !lost_race || table[handle].charge.bytes > SMALL_PART_BYTES {
         table[handle].drop_part(cx);
     }

@@ -8,7 +8,7 @@ use ledgerline_adversary::{Hostile, Misbehaviour};
 use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, Idle, QueueDelay, Session};
 use ledgerline_protocol::{
     Address, Answer, Charter, Check, Decision, Draft, Entry, Header, Key, MemberId, Message, Query,
-    ReplicaId, Reply, ShardId, Stamp, Submission, Tag, Target, Timestamp, Verifier, Violation,
+    ReplicaId, Reply, ShardId, Stamp, Submission, Tag, Target, Timestamp, Use, Verifier, Violation,
     Write,
 };
 
@@ -179,6 +179,36 @@ impl World {
         self.begin(member, Asked::Read(query.clone()), |session, deadline| {
             session.read(query, breadth, deadline)
         })
+    }
+
+    /// The same for one of its calls, which may then get priority.
+    pub fn start_read_in(
+        &mut self,
+        member: MemberId,
+        call: Tag,
+        query: Query,
+        breadth: Breadth,
+    ) -> Ticket {
+        self.begin(member, Asked::Read(query.clone()), |session, deadline| {
+            session.read_in(Some(call), query, breadth, deadline)
+        })
+    }
+
+    /// Has a member's session ask for priority for one of its calls.
+    pub fn ask_for_priority(&mut self, member: MemberId, call: Tag, uses: Vec<(Key, Use)>) {
+        let now = self.now;
+        let client = self.client_mut(member);
+        client.session.note_time(client.clock.read(now));
+        client.session.ask_for_priority(call, uses);
+        client.wake = now;
+    }
+
+    pub fn end_priority(&mut self, member: MemberId, call: Tag) {
+        let now = self.now;
+        let client = self.client_mut(member);
+        if client.session.end_priority(call) {
+            client.wake = now;
+        }
     }
 
     /// The present, as the beginning of one of a member's readers.

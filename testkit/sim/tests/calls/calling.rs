@@ -9,7 +9,7 @@ use ledgerline_client::control::{
 use ledgerline_client::{Error, Options, Outage};
 use ledgerline_commit::{Breadth, Done, Idle};
 use ledgerline_protocol::{
-    Answer, Draft, Key, MemberId, Query, Submission, Target, Timestamp, Version, Write,
+    Answer, Draft, Key, MemberId, Query, Submission, Target, Timestamp, Use, Version, Write,
 };
 use ledgerline_sim::{Ticket, World, ms};
 use rand::{RngExt, SeedableRng};
@@ -99,6 +99,10 @@ impl Calls {
             }
         }
         self.world.run_for(ms(1));
+    }
+
+    pub fn open(&self) -> usize {
+        self.open.len()
     }
 
     pub fn finish(mut self) -> Vec<Ended> {
@@ -206,19 +210,29 @@ impl Calls {
                 Breadth::Wide => Target::Turn { key, since: retry.called_at },
             };
             let query = Query { target, at: None };
-            Stage::Sent(self.world.start_read(*member, query, retry.breadth), permit, None)
+            Stage::Sent(
+                self.world.start_read_in(*member, number, query, retry.breadth),
+                permit,
+                None,
+            )
         };
     }
 
     fn recover(&mut self, number: u64, setback: Setback) {
         let (call, now) = (self.open.get_mut(&number).unwrap(), self.world.now());
-        let begins_at =
-            match call.retry.after(&setback, std::mem::take(&mut call.waited_for_key), now) {
-                Next::Fail(error) => return self.end(number, Err(error)),
-                Next::Queue => return,
-                Next::Contest { yields: false } if setback.is_race() => now,
-                _ => now + call.retry.pause(self.random.random()),
-            };
+        let next = call.retry.after(&setback, std::mem::take(&mut call.waited_for_key), now);
+        let timing = *self.world.charter().timing();
+        if matches!(next, Next::Contest { .. }) && call.retry.needs_priority(&timing) {
+            let uses = call.keys[..call.updates].iter().map(|key| (key.clone(), Use::Update));
+            self.world.ask_for_priority(call.member, number, uses.collect());
+        }
+        let pause = match next {
+            Next::Fail(error) => return self.end(number, Err(error)),
+            Next::Queue => return,
+            Next::Contest { yields: false } if setback.is_race() => Duration::ZERO,
+            _ => call.retry.pause(self.random.random()),
+        };
+        let begins_at = now + call.retry.fit_to_slot(pause, false, (&timing, now));
         call.stage = Stage::BeginsAt(begins_at);
         if begins_at >= call.retry.deadlines.sending {
             let cause = call.retry.cause();
@@ -232,6 +246,7 @@ impl Calls {
         if let Some(next) = call.place.and_then(|place| queues.leave(&call.keys[0], place)) {
             self.open.get_mut(next).unwrap().stage = Stage::BeginsAt(now);
         }
+        self.world.end_priority(call.member, number);
         let called_at = call.retry.called_at;
         self.ended.push(Ended { called_at, took: now.since(called_at), result });
     }

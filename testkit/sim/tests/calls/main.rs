@@ -5,6 +5,7 @@ mod delays;
 mod late_messages;
 mod links;
 mod narrow_links;
+mod priority_attacks;
 mod reports;
 mod rivals;
 mod surges;
@@ -27,7 +28,11 @@ use crate::calling::{Calls, Ended};
 
 /// Each shard has a silent liar.
 fn calls(shards: u16, members: u16, round_trip_ms: u64) -> Calls {
-    let mut world = World::new(Setup { shards, members, ..Setup::default() });
+    calls_in(Setup { shards, members, ..Setup::default() }, round_trip_ms)
+}
+
+fn calls_in(setup: Setup, round_trip_ms: u64) -> Calls {
+    let (shards, mut world) = (setup.shards, World::new(setup));
     let (latency, jitter) = (ms(round_trip_ms) * 2 / 5, ms(round_trip_ms) / 5);
     world.set_weather(Weather { latency, jitter, ..Weather::default() });
     (0..shards).for_each(|shard| world.lie(replica(shard, 5), LiarKind::Silent));

@@ -1,11 +1,14 @@
 //! Honest members at the same records, where every shard has its quorum.
 
+use std::collections::BTreeSet;
+
 use ledgerline_client::Error;
-use ledgerline_protocol::{Draft, MemberId, Version};
-use ledgerline_sim::{Ticket, ms, replica};
+use ledgerline_protocol::{Draft, Level, MemberId, Version};
+use ledgerline_sim::{Setup, Ticket, ms, replica};
 use rand::RngExt;
 
-use crate::{calls, errors};
+use crate::calling::{Calls, Ended};
+use crate::{calls, calls_in, errors};
 
 /// Each race is seen by one replica, so no two give a reason for the abort. Bug 601.
 #[test]
@@ -28,10 +31,10 @@ fn a_call_that_loses_every_race_among_four_replicas_ends_in_a_conflict() {
 }
 
 #[test]
-#[should_panic(expected = "bug 166:")]
 fn four_members_that_keep_putting_a_record_starve_no_one_who_reads_it() {
     const KEY: &str = "rec/r0/busy/x";
-    let (mut calls, mut puts) = (calls(1, 8, 10), [None::<Ticket>; 4]);
+    let setup = Setup { level: Level::THIRD, ..Setup::default() };
+    let (mut calls, mut puts) = (calls_in(setup, 10), [None::<Ticket>; 4]);
     for time in 0..12_000 {
         for (writer, put) in (0..).map(MemberId).zip(&mut puts) {
             if put.is_none_or(|it| calls.world.done(it).is_some()) {
@@ -44,22 +47,77 @@ fn four_members_that_keep_putting_a_record_starve_no_one_who_reads_it() {
         }
         calls.tick();
     }
-    assert_eq!(errors(&calls.finish()), [], "bug 166: its read is stale at every vote");
+    assert_eq!(errors(&calls.finish()), []);
 }
 
-#[test]
-#[should_panic(expected = "bug 168:")]
-fn calls_that_each_update_two_busy_records_are_saved_at_70_ms() {
-    let mut calls = calls(1, 40, 70);
-    for _ in 0..20_000 {
-        if calls.random.random_ratio(100, 1_000) {
-            let [member, first, step] = [40, 40, 39].map(|it| calls.random.random_range(0..it));
-            let records = [first, (first + 1 + step) % 40];
-            calls.start_updating(2, member, records.map(|it| format!("rec/r0/busy/{it}")));
+fn two_shards(round_trip_ms: u64) -> Calls {
+    let setup = Setup { shards: 2, members: 40, level: Level::THIRD, ..Setup::default() };
+    calls_in(setup, round_trip_ms)
+}
+
+/// The updates that one record takes in a second, if some are always waiting and each also writes in another shard.
+fn capacity(round_trip_ms: u64) -> f64 {
+    let mut calls = two_shards(round_trip_ms);
+    for time in 0..300 * round_trip_ms {
+        if calls.open() < 4 {
+            let member = calls.random.random_range(0..40);
+            calls.start(member, ["rec/r0/busy/x".into(), format!("rec/r1/own/{time}")]);
         }
         calls.tick();
     }
-    let ended = calls.finish();
+    let saved = calls.finish().into_iter().filter(|it| it.result.is_ok());
+    let times = BTreeSet::from_iter(saved.map(|it| it.called_at + it.took));
+    (times.len() - 1) as f64 / times.last().unwrap().since(*times.first().unwrap()).as_secs_f64()
+}
+
+/// About 2,000 calls each update two of 40 records in two shards, in either order. Each record gets so many `per_s`.
+fn update_pairs(round_trip_ms: u64, per_s: f64) -> Vec<Ended> {
+    let (mut calls, per_ms) = (two_shards(round_trip_ms), per_s * 20.0 / 1_000.0);
+    for _ in 0..(2_000.0 / per_ms) as u64 {
+        if calls.random.random_bool(per_ms) {
+            let [member, first, step] = [40, 40, 39].map(|it| calls.random.random_range(0..it));
+            let records = [first, (first + 1 + step) % 40];
+            calls.start_updating(2, member, records.map(|it| format!("rec/r{}/busy/{it}", it % 2)));
+        }
+        calls.tick();
+    }
+    calls.finish()
+}
+
+fn assert_pairs_are_saved_at_a_third_of_capacity(round_trip_ms: u64) {
+    let capacity = capacity(round_trip_ms);
+    let round_trips = 1_000.0 / round_trip_ms as f64 / capacity;
+    let ended = update_pairs(round_trip_ms, capacity / 3.0);
     let failed = errors(&ended).len();
-    assert!(failed <= ended.len() / 1_000, "bug 168: {failed} of {} failed", ended.len());
+    println!(
+        "{capacity:.1} a second, {round_trips:.2} round trips each; {failed} of {} failed",
+        ended.len()
+    );
+    assert!(round_trips <= 3.5, "an update takes {round_trips} round trips");
+    assert!(failed <= ended.len() / 1_000, "{failed} of {} failed", ended.len());
+}
+
+#[test]
+fn calls_that_each_update_two_records_that_are_a_third_busy_are_saved_at_10_ms() {
+    assert_pairs_are_saved_at_a_third_of_capacity(10);
+}
+
+#[test]
+fn so_they_are_at_30_ms() {
+    assert_pairs_are_saved_at_a_third_of_capacity(30);
+}
+
+#[test]
+fn so_they_are_at_70_ms() {
+    assert_pairs_are_saved_at_a_third_of_capacity(70);
+}
+
+/// Five updates a second are about all that a record takes at 70 ms.
+#[test]
+fn past_that_limit_they_end_as_conflicts_and_in_nothing_else() {
+    let ended = update_pairs(70, 5.0);
+    let errors = errors(&ended);
+    println!("{} of {} failed", errors.len(), ended.len());
+    assert!(errors.iter().all(|it| *it == Error::Conflict), "{errors:?}");
+    assert!(errors.len() < ended.len() * 4 / 5);
 }

@@ -19,6 +19,7 @@ mod out_of_step;
 mod outcomes;
 mod overdrawing;
 mod own_keys;
+mod priority;
 mod prying;
 mod readers;
 mod replaying;

@@ -17,6 +17,7 @@ mod random_batches;
 mod random_calls;
 mod reading;
 mod rights;
+mod rivals;
 mod sealed;
 mod starving;
 mod tables;

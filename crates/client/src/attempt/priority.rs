@@ -1,0 +1,44 @@
+//! What a call that keeps losing does about it: it asks for [priority](ledgerline_protocol::Priority) at what it used,
+//! and reads all of that at once, so that an attempt of many steps fits in a slot.
+
+use futures::future::join_all;
+use ledgerline_protocol::{Key, Use};
+
+use super::read_write_set::ReadWriteSet;
+use super::run::Run;
+use super::view::View;
+
+impl Run<'_> {
+    /// The records and ranges that an attempt has read. Counters have their pauses.
+    fn uses(&self, rw_set: &ReadWriteSet) -> Vec<(Key, Use)> {
+        let records = rw_set.seen.keys().filter(|key| self.link.expect_counter(key, false).is_ok());
+        let how = |key| if rw_set.writes.contains_key(key) { Use::Update } else { Use::Read };
+        let scans = rw_set.scans.iter().map(|scan| (scan.range.prefix.clone(), Use::Scan));
+        records.map(|key| (key.clone(), how(key))).chain(scans).collect()
+    }
+
+    /// An attempt has lost to another client.
+    pub fn note_loss(&mut self, rw_set: &ReadWriteSet) {
+        self.losses.note(rw_set);
+        if self.retry.needs_priority(self.link.charter().timing()) && self.link.offers_priority() {
+            self.losses.uses = self.uses(rw_set);
+            self.call.ask_for_priority(self.losses.uses.clone());
+        }
+    }
+
+    /// Only now is it known which of its records an attempt writes, and its own priority must not refuse those.
+    pub fn renew_priority(&self, rw_set: &ReadWriteSet) {
+        if !rw_set.writes.is_empty() {
+            let update = |key: &Key| (key.clone(), Use::Update);
+            self.call.renew_priority(|| rw_set.updates().map(update).collect());
+        }
+    }
+
+    /// Reads the records of the last attempt, for the next to take if it wants them again.
+    pub async fn prefetch(&self, view: &View) {
+        let is_unknown = |key: &&Key| !view.rw_set().known.contains_key(*key);
+        let records = self.losses.uses.iter().filter(|(_, how)| *how != Use::Scan);
+        let unknown = records.map(|(key, _)| key).filter(is_unknown);
+        join_all(unknown.map(|key| view.prefetch(key))).await;
+    }
+}
