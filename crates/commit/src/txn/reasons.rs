@@ -27,7 +27,12 @@ impl Participant {
 
     fn has_named_rival(&self) -> bool {
         let mut reasons = Seat::all().filter_map(|voter| self.reason_of(voter));
-        reasons.any(|it| matches!(it, Reason::StaleRead | Reason::Overtaken | Reason::Uncovered))
+        reasons.any(|it| {
+            matches!(
+                it,
+                Reason::StaleRead | Reason::Overtaken | Reason::Priority | Reason::Uncovered
+            )
+        })
     }
 
     /// Unless it took the part after all.
