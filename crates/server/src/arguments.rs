@@ -8,7 +8,8 @@ use ledgerline_replica::Witnesses;
 use ledgerline_storage::DEFAULT_CACHE_BYTES;
 use ledgerline_transport::{read_charter, read_key, read_proposal};
 
-use crate::{Config, founding, reviving};
+use crate::pace::AlwaysThreaded;
+use crate::{Config, Pace, founding, reviving};
 
 #[derive(clap::Args)]
 #[group(id = "replica")]
@@ -72,6 +73,10 @@ pub struct Arguments {
     #[arg(long, value_name = "MIB", env = "LEDGERLINE_MEMORY_MIB")]
     memory_mib: Option<u32>,
 
+    /// Use a thread for each stage, however few the messages and the processors.
+    #[arg(long, hide = true)]
+    test_always_threaded: bool,
+
     /// No flag sets it.
     #[arg(skip = Levels::BUILT)]
     levels: Levels,
@@ -101,12 +106,14 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let proposal = self.proposal.as_deref().map(read_proposal).transpose()?;
         let (witnesses, force) = (self.revive_from, self.force);
+        let pace: Box<dyn Pace> =
+            if self.test_always_threaded { Box::new(AlwaysThreaded) } else { Box::new(()) };
         let (found, parent, mut config) = (self.found, self.parent.clone(), self.config()?);
         if !found {
             parent.map_or(Ok(()), |parent| founding::name_parent(&config, &parent))?;
             return match witnesses {
                 Some(witnesses) => reviving::mark(&config, witnesses, force),
-                None => Ok(crate::run(config, ())?),
+                None => Ok(crate::run_with(config, (), pace, None)?),
             };
         }
         if let Some(proposal) = proposal {

@@ -29,6 +29,11 @@ pub trait Pace {
         recovery.start(now)
     }
 
+    /// How many processors to size the threads for, when the `machine` has so many.
+    fn processors(&self, machine: usize) -> usize {
+        machine
+    }
+
     /// The time of the next tick, when the machine's `clock` shows this.
     fn time(&mut self, clock: Timestamp) -> Timestamp {
         clock
@@ -66,3 +71,28 @@ pub trait Pace {
 }
 
 impl Pace for () {}
+
+/// Runs the stages side by side from the first tick on, as a busy replica does on a large machine. An idle one would
+/// only waste wake-ups so, but no test could otherwise be sure of that path. See `journal/compact-requests.md`.
+pub(crate) struct AlwaysThreaded;
+
+impl AlwaysThreaded {
+    const LEAST_PROCESSORS: usize = 4;
+
+    /// The usual beat shortens with the traffic, and without any it would spin.
+    const SHORTEST_BEAT: Duration = Duration::from_millis(4);
+}
+
+impl Pace for AlwaysThreaded {
+    fn processors(&self, machine: usize) -> usize {
+        machine.max(Self::LEAST_PROCESSORS)
+    }
+
+    fn wants_threads(&mut self, _: bool) -> bool {
+        true
+    }
+
+    fn beat(&mut self, advice: Duration) -> Duration {
+        advice.max(Self::SHORTEST_BEAT)
+    }
+}

@@ -82,7 +82,7 @@ pub fn run_with(
     if config.own_terms(me).exchange_key != config.key.exchange_key() {
         return Err(ServerError::OtherExchangeKey(me));
     }
-    let processors = std::thread::available_parallelism().map_or(1, usize::from);
+    let processors = pace.processors(std::thread::available_parallelism().map_or(1, usize::from));
     let may_part = processors >= PROCESSORS_FOR_THREADS;
     let lanes = if may_part { MOST_LANES.min(processors / 2) } else { 0 };
     // The port comes first, so that a clash is reported now and not after a long replay.

@@ -19,6 +19,7 @@ mod repair;
 mod replica_process;
 mod splitting;
 mod steady_state;
+mod threads;
 mod upgrades;
 #[path = "../../../storage/tests/storage/volume.rs"]
 mod volume;
