@@ -4,16 +4,127 @@
 //! but cannot change one.
 
 use std::mem;
+use std::sync::Arc;
 
-use ledgerline_protocol::{Address, Message, Peer};
+use ledgerline_protocol::{
+    Address, Charter, Header, Key, Message, Part, Peer, Query, Relayed, Request, Shown, Stamp, Tag,
+    Target,
+};
 
-use super::screen::Screened;
 use super::signatures::ArrivedBatch;
+use crate::admit::ScreenedPart;
 
 pub(crate) struct Arrival {
     pub from: Address,
-    pub message: Message,
-    pub screened: Screened,
+    pub content: Content,
+}
+
+/// A message. The usual ones are a third of the size of a [`Message`], and each is moved several times.
+pub(crate) enum Content {
+    Prepare { header: Header, part: Arc<Part>, screened: ScreenedPart },
+    Decide(RelayedDecide),
+    Read(Box<ArrivedRead>),
+    Other(Box<Message>),
+}
+
+const _: () = assert!(size_of::<Arrival>() <= 144);
+
+/// A [`Request::DecideRelayed`].
+pub(crate) struct RelayedDecide {
+    pub header: Header,
+    pub verdicts: Vec<Relayed>,
+    /// What its MACs have shown, and under which version of the charter.
+    pub(super) shown: Option<(Shown, u32)>,
+}
+
+impl RelayedDecide {
+    /// A longer chain may have retired the keys that showed it.
+    pub fn take_shown(&mut self, charter: &Charter) -> Option<Shown> {
+        self.shown.take().filter(|(_, under)| *under == charter.version()).map(|(shown, _)| shown)
+    }
+}
+
+/// A [`Request::Read`].
+pub(crate) struct ArrivedRead {
+    pub tag: Tag,
+    pub query: Query,
+    pub full: bool,
+}
+
+impl ArrivedRead {
+    /// The key whose newest record it asks for, if it does.
+    pub fn key(&self) -> Option<&Key> {
+        match &self.query {
+            Query { target: Target::Key(key) | Target::Turn { key, .. }, at: None } => Some(key),
+            _ => None,
+        }
+    }
+}
+
+impl From<Message> for Content {
+    #[inline]
+    fn from(message: Message) -> Content {
+        match message {
+            Message::Request(Request::Prepare { header, part }) => {
+                Content::Prepare { header, part, screened: ScreenedPart::default() }
+            }
+            Message::Request(Request::DecideRelayed { header, verdicts }) => {
+                Content::Decide(RelayedDecide { header, verdicts, shown: None })
+            }
+            Message::Request(Request::Read { tag, query, full }) => {
+                Content::Read(Box::new(ArrivedRead { tag, query, full }))
+            }
+            other => Content::Other(Box::new(other)),
+        }
+    }
+}
+
+impl Content {
+    fn to_message(&self) -> Message {
+        match self {
+            Content::Prepare { header, part, .. } => {
+                Request::Prepare { header: header.clone(), part: part.clone() }.into()
+            }
+            Content::Decide(RelayedDecide { header, verdicts, .. }) => {
+                Request::DecideRelayed { header: header.clone(), verdicts: verdicts.clone() }.into()
+            }
+            Content::Read(read) => {
+                Request::Read { tag: read.tag, query: read.query.clone(), full: read.full }.into()
+            }
+            Content::Other(message) => Message::clone(message),
+        }
+    }
+
+    /// The transaction that it is about, if any.
+    pub fn subject(&self) -> Option<Stamp> {
+        match self {
+            Content::Prepare { header, .. } | Content::Decide(RelayedDecide { header, .. }) => {
+                Some(header.stamp())
+            }
+            Content::Read(_) => None,
+            Content::Other(message) => match &**message {
+                Message::Request(Request::FindHeader { stamp, .. }) => Some(*stamp),
+                Message::Request(request) => request.header().map(|header| header.stamp()),
+                Message::Peer(peer) => match &**peer {
+                    Peer::Fetch { stamp, .. } => Some(*stamp),
+                    Peer::Outcome { header, .. } | Peer::Part { header, .. } => {
+                        Some(header.stamp())
+                    }
+                    _ => None,
+                },
+                Message::Reply(_) => None,
+            },
+        }
+    }
+
+    pub fn key_read(&self) -> Option<&Key> {
+        if let Content::Read(read) = self { read.key() } else { None }
+    }
+
+    /// Unless it is one of the usual ones.
+    pub fn other(&self) -> Option<&Message> {
+        if let Content::Other(message) = self { Some(message) } else { None }
+    }
 }
 
 /// Messages on their way to [`Replica::receive_all`](crate::Replica::receive_all).
@@ -42,7 +153,7 @@ impl Inbox {
         {
             return self.batches.push(ArrivedBatch::new(peer, batch.clone()));
         }
-        self.arrivals.push(Arrival { from, message, screened: Screened::Nothing });
+        self.arrivals.push(Arrival { from, content: message.into() });
     }
 
     /// Empties `other`, and leaves it room for more. Nothing is copied into an inbox that is empty.
@@ -59,7 +170,7 @@ impl Inbox {
     pub fn to_messages(&self) -> Vec<(Address, Message)> {
         let batches =
             self.batches.iter().map(|it| (it.peer.into(), Peer::Batch(it.batch.clone()).into()));
-        self.arrivals.iter().map(|it| (it.from, it.message.clone())).chain(batches).collect()
+        self.arrivals.iter().map(|it| (it.from, it.content.to_message())).chain(batches).collect()
     }
 
     pub(crate) fn senders(&self) -> impl Iterator<Item = Address> {

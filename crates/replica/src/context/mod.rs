@@ -33,12 +33,11 @@ use crate::state::{Ledger, Reach, Watermarks};
 pub(crate) use background::{Finding, PAGES_AT_ONCE, Strays};
 pub use format::{DISK_FORMAT, PREVIOUS_DISK_FORMAT};
 pub(crate) use guards::EPOCHS_IN_MEMORY;
-pub(crate) use inbox::Arrival;
 pub use inbox::Inbox;
+pub(crate) use inbox::{Arrival, ArrivedRead, Content, RelayedDecide};
 pub use readers::Spare;
 pub(crate) use readers::{Asker, Built, Errand, Length, MOST_ERRANDS, Report, Words};
 pub use screen::Screen;
-pub(crate) use screen::Screened;
 use signatures::SignatureChecks;
 pub(crate) use signatures::{batch_bytes, bytes_of};
 

@@ -8,11 +8,11 @@ use std::sync::{Arc, Weak};
 
 use ledgerline_protocol::{
     Address, Charter, Header, MacKeys, Message, Part, Party, Peer, Relayed, ReplicaId, Request,
-    ShardId, Shown, Signature, SignedBatch, Timestamp, Verified, Verifier,
+    ShardId, Signature, SignedBatch, Timestamp, Verified, Verifier,
 };
 
 use super::signatures::{ArrivedBatch, SignatureChecks};
-use super::{Arrival, Context, Inbox};
+use super::{Arrival, Content, Context, Inbox, RelayedDecide};
 use crate::admit::ScreenedPart;
 use crate::io::{Event, Store};
 use crate::safety::vote_rules::Validity;
@@ -29,28 +29,6 @@ pub struct Screen {
     signature_checks: SignatureChecks,
     /// It must not keep the store open.
     rows: Weak<SealedRows>,
-}
-
-/// What was found in one message.
-pub(crate) enum Screened {
-    Nothing,
-    Part(ScreenedPart),
-    /// What relayed MACs have shown, and under which version of the charter.
-    Relayed(Shown, u32),
-}
-
-impl Screened {
-    pub fn part(self) -> ScreenedPart {
-        if let Screened::Part(part) = self { part } else { ScreenedPart::default() }
-    }
-
-    /// A longer chain may have retired the keys that showed it.
-    pub fn shown(self, charter: &Charter) -> Option<Shown> {
-        match self {
-            Screened::Relayed(shown, under) if under == charter.version() => Some(shown),
-            _ => None,
-        }
-    }
 }
 
 impl<S: Store + ?Sized> Context<S> {
@@ -79,13 +57,18 @@ impl Screen {
     /// Notes what it finds beside each message.
     pub fn check(&mut self, inbox: &mut Inbox) {
         let (shard, before) = (self.shard(), self.verifier.verifications());
-        for Arrival { from, message, screened } in &mut inbox.arrivals {
-            match (*from, &*message) {
-                (from, Message::Request(request)) => *screened = self.check_request(from, request),
-                (Address::Replica(peer), Message::Peer(message)) if peer.shard == shard => {
-                    self.expect_shown(peer, message);
+        let rows = self.rows.upgrade();
+        for Arrival { from, content } in &mut inbox.arrivals {
+            match content {
+                Content::Prepare { header, part, screened } => {
+                    *screened = self.check_part(*from, header, part, rows.as_deref());
                 }
-                _ => {}
+                Content::Decide(RelayedDecide { header, verdicts, shown }) => {
+                    let found = Relayed::verify(verdicts, header, &self.mac_keys).ok();
+                    *shown = found.map(|it| (it, self.charter().version()));
+                }
+                Content::Read(_) => {}
+                Content::Other(message) => self.expect_evidence(*from, message),
             }
         }
         let batches = inbox.batches.iter_mut().filter(|it| it.peer.shard == shard);
@@ -102,29 +85,31 @@ impl Screen {
         self.mac_keys.owner().shard
     }
 
-    fn check_request(&mut self, from: Address, request: &Request) -> Screened {
-        match request {
-            Request::Prepare { header, part } => {
-                Screened::Part(self.check_part(from, header, part))
-            }
-            Request::DecideRelayed { header, verdicts } => {
-                let shown = Relayed::verify(verdicts, header, &self.mac_keys);
-                shown
-                    .map_or(Screened::Nothing, |it| Screened::Relayed(it, self.charter().version()))
-            }
-            Request::Decide { header, evidence } if header.touches(self.shard()) => {
+    fn expect_evidence(&mut self, from: Address, message: &Message) {
+        match (from, message) {
+            (_, Message::Request(Request::Decide { header, evidence }))
+                if header.touches(self.shard()) =>
+            {
                 for (shard, it) in evidence.signatures() {
                     self.expect(from.party(), (shard, header.ts()), it.signatures());
                 }
-                Screened::Nothing
             }
-            _ => Screened::Nothing,
+            (Address::Replica(peer), Message::Peer(message)) if peer.shard == self.shard() => {
+                self.expect_shown(peer, message);
+            }
+            _ => {}
         }
     }
 
-    fn check_part(&self, from: Address, header: &Header, part: &Part) -> ScreenedPart {
+    fn check_part(
+        &self,
+        from: Address,
+        header: &Header,
+        part: &Part,
+        rows: Option<&SealedRows>,
+    ) -> ScreenedPart {
         let validity = self.validity(from, header, part);
-        let rows = validity.filter(Validity::is_valid).and_then(|_| self.rows.upgrade());
+        let rows = rows.filter(|_| validity.as_ref().is_some_and(Validity::is_valid));
         ScreenedPart { validity, word: rows.map(|rows| rows.glance(part.claims())) }
     }
 
@@ -195,8 +180,8 @@ mod tests {
         inbox
     }
 
-    fn found(screen: &mut Screen, from: Address, request: Request) -> Screened {
-        checked(screen, from, vec![request.into()]).arrivals.remove(0).screened
+    fn found(screen: &mut Screen, from: Address, request: Request) -> Content {
+        checked(screen, from, vec![request.into()]).arrivals.remove(0).content
     }
 
     /// As it comes off the wire.
@@ -271,12 +256,13 @@ mod tests {
         let decide = Request::DecideRelayed { header: header.clone(), verdicts };
         let screened = |seat| {
             let me = ours.replica(Seat::wrapping(seat));
-            found(&mut screen_of(me), me.into(), decide.clone())
+            let found = found(&mut screen_of(me), me.into(), decide.clone());
+            if let Content::Decide(decide) = found { decide } else { panic!("it is one") }
         };
         let longer = charter().amended(amendment(proposal(next_terms()))).unwrap();
-        assert!(screened(0).shown(charter()).is_some());
-        assert!(screened(0).shown(&longer).is_none());
-        assert!(screened(1).shown(charter()).is_none());
+        assert!(screened(0).take_shown(charter()).is_some());
+        assert!(screened(0).take_shown(&longer).is_none());
+        assert!(screened(1).take_shown(charter()).is_none());
     }
 
     #[test]
@@ -286,7 +272,12 @@ mod tests {
         let mut screen = screen_of(shard.replica(Seat::wrapping(0)));
         let mut screened = |member, part: &Arc<Part>| {
             let prepare = Request::Prepare { header: header.clone(), part: part.clone() };
-            found(&mut screen, Address::Member { member, connection: 0 }, prepare).part()
+            let found = found(&mut screen, Address::Member { member, connection: 0 }, prepare);
+            if let Content::Prepare { screened, .. } = found {
+                screened
+            } else {
+                panic!("it is one")
+            }
         };
         let (author, stranger) = (header.author(), MemberId(header.author().0 + 1));
         assert!(screened(author, named).validity.is_some());

@@ -19,6 +19,9 @@ use super::{Log, OwnBatches, WalRecord};
 /// The most messages that a tick makes room for beforehand.
 const EXPECTED_MESSAGES: usize = 1_024;
 
+/// A part takes two or three messages, and leaves five records.
+const RECORDS_PER_MESSAGE: usize = 3;
+
 /// Enough for the record of most parts.
 const RECORD_BYTES: usize = 8 << 10;
 
@@ -120,7 +123,7 @@ impl Effects {
     pub(crate) fn expect(&mut self, messages: usize) {
         let messages = messages.min(EXPECTED_MESSAGES);
         self.immediate.reserve(messages);
-        self.records.reserve(messages);
+        self.records.reserve(messages * RECORDS_PER_MESSAGE);
         self.after_sync.statements.reserve(messages);
     }
 

@@ -57,8 +57,10 @@ pub(super) fn take(cx: &mut Context, from: Party, revocations: &[Revocation]) ->
 impl Freezer {
     /// Before any queue or budget, all of which a thief shares with the member. The transport bounds couriers.
     pub fn take_from_couriers(&mut self, cx: &mut Context, inbox: &mut Vec<Arrival>) {
-        inbox.retain(|Arrival { from, message, .. }| {
-            let Message::Request(Request::Freeze(revocation)) = message else { return true };
+        inbox.retain(|Arrival { from, content }| {
+            let Some(Message::Request(Request::Freeze(revocation))) = content.other() else {
+                return true;
+            };
             self.hear(cx, from.party(), &[**revocation]);
             let member = cx.charter.member_from(cx.now, &revocation.key);
             let is_held = member.is_some_and(|it| cx.revocations.has(it, &revocation.key));

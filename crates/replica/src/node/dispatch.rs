@@ -8,7 +8,7 @@ use ledgerline_protocol::{
 use super::{Replica, lap};
 use crate::admit::{SHIFTS_WAITED, Work};
 use crate::agree::equivocation;
-use crate::context::{Arrival, Context, Inbox, Screened};
+use crate::context::{Arrival, Content, Context, Inbox};
 use crate::io::{Event, Store};
 use crate::lifecycle::Freezer;
 use crate::read::CheckRequest;
@@ -27,7 +27,7 @@ impl<S: Store> Replica<S> {
         self.freezer.take_from_couriers(&mut self.cx, &mut inbox.arrivals);
         let batches = self.take_batches(&mut inbox);
         lap(&mut self.laps, "verifying batches");
-        self.table.warm_for(&self.cx, inbox.arrivals.iter().map(|it| &it.message));
+        self.table.warm_for(&self.cx, inbox.arrivals.iter().map(|it| &it.content));
         self.cx.effects.expect(inbox.arrivals.len());
         if !self.messages.is_empty() {
             self.take_latest_beacons(&mut inbox.arrivals);
@@ -53,10 +53,11 @@ impl<S: Store> Replica<S> {
         let cx = &mut self.cx;
         let (me, has_lost_links) = (cx.me, cx.has_lost_links());
         let is_peer = |it: &ReplicaId| it.shard == me.shard && !has_lost_links;
-        let speakers = inbox.arrivals.iter().filter_map(|it| match (it.from, &it.message) {
-            (Address::Replica(peer), Message::Peer(_)) => Some(peer),
-            _ => None,
-        });
+        let speakers =
+            inbox.arrivals.iter().filter_map(|it| match (it.from, it.content.other()?) {
+                (Address::Replica(peer), Message::Peer(_)) => Some(peer),
+                _ => None,
+            });
         for peer in speakers.chain(inbox.batches.iter().map(|it| it.peer)) {
             if is_peer(&peer) && peer != me {
                 cx.gate.lease.hear(peer.seat, cx.now);
@@ -71,9 +72,9 @@ impl<S: Store> Replica<S> {
     /// Before all that has been put off, since the shard's clock stands still without them.
     fn take_latest_beacons(&mut self, inbox: &mut Vec<Arrival>) {
         for peer in self.cx.me.peers() {
-            let latest = inbox.iter().rposition(|Arrival { from, message, .. }| {
+            let latest = inbox.iter().rposition(|Arrival { from, content }| {
                 *from == peer.into()
-                    && matches!(message, Message::Peer(it) if matches!(**it, Peer::Beacon(_)))
+                    && matches!(content.other(), Some(Message::Peer(it)) if matches!(**it, Peer::Beacon(_)))
             });
             if let Some(arrival) = latest.map(|place| inbox.remove(place)) {
                 self.meter_forgeries(arrival);
@@ -99,9 +100,8 @@ impl<S: Store> Replica<S> {
             let (from, header) = (waiting.from, waiting.header.clone());
             let take =
                 |cx: &mut Context, table: &mut Table| resolve::on_dequeued(cx, table, waiting);
-            if let (subject, Err(refusal)) = self.guarded(from, &header, take) {
-                self.cx.effects.reply(from, Reply::Refused { subject, refusal });
-            }
+            let answered = self.guarded(from, &header, take);
+            self.refuse_unless(from, answered);
         }
     }
 
@@ -110,10 +110,10 @@ impl<S: Store> Replica<S> {
         let from = arrival.from;
         if self.cx.policy.may(from.party(), Work::Forgery, self.cx.now) {
             let failures = self.cx.verifier.failures();
-            if self.table.may_restore_for(&self.cx, &arrival.message) {
+            if self.table.may_restore_for(&self.cx, &arrival.content) {
                 self.meter_restoring(arrival);
             } else {
-                self.on_message(arrival);
+                self.on_arrival(arrival);
             }
             let forgeries = self.cx.verifier.failures() - failures;
             self.cx.policy.spend(from.party(), Work::Forgery, forgeries as usize, self.cx.now);
@@ -125,14 +125,50 @@ impl<S: Store> Replica<S> {
         let from = arrival.from;
         if self.cx.may_ask_for_work(from.party()) {
             let before = self.table.restored_bytes();
-            self.on_message(arrival);
+            self.on_arrival(arrival);
             self.cx.spend_work(from.party(), self.table.restored_bytes() - before);
         }
     }
 
-    fn on_message(&mut self, Arrival { from, message, screened }: Arrival) {
+    fn on_arrival(&mut self, Arrival { from, content }: Arrival) {
+        let Replica { cx, table, resolver, reads, .. } = self;
+        match content {
+            Content::Prepare { header, part, screened } => {
+                cx.events.note(Event::PartArrived);
+                reads.note_part(from, header.ts(), &part);
+                let answered = self.guarded(from, &header, |cx, table| {
+                    resolve::on_prepare(cx, table, from, &header, part, screened)
+                });
+                self.refuse_unless(from, answered);
+            }
+            Content::Decide(mut decide) => {
+                let shown = decide.take_shown(&cx.charter);
+                resolver.on_decide_relayed(
+                    cx,
+                    table,
+                    from,
+                    &decide.header,
+                    &decide.verdicts,
+                    shown,
+                );
+            }
+            Content::Read(read) => {
+                let answered = (Subject::Tag(read.tag), reads.on_read(cx, table, from, *read));
+                self.refuse_unless(from, answered);
+            }
+            Content::Other(message) => self.on_message(from, *message),
+        }
+    }
+
+    fn refuse_unless(&mut self, from: Address, answered: (Subject, Result<(), Refusal>)) {
+        if let (subject, Err(refusal)) = answered {
+            self.cx.effects.reply(from, Reply::Refused { subject, refusal });
+        }
+    }
+
+    fn on_message(&mut self, from: Address, message: Message) {
         match (from, message) {
-            (_, Message::Request(request)) => self.on_request(from, request, screened),
+            (_, Message::Request(request)) => self.on_request(from, request),
             (Address::Replica(_), Message::Reply(Reply::NewestSeal { seal: Some(seal), .. })) => {
                 self.epochs.on_foreign_seal(&mut self.cx, *seal);
             }
@@ -154,29 +190,22 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    fn on_request(&mut self, from: Address, request: Request, screened: Screened) {
+    fn on_request(&mut self, from: Address, request: Request) {
         let Replica { cx, table, resolver, reads, syncer, .. } = self;
         if let (Address::Member { member, .. }, Some(tag)) = (from, request.reading())
             && let Err(refusal) = cx.require_unfrozen_reader(member)
         {
             return cx.effects.reply(from, Reply::Refused { subject: Subject::Tag(tag), refusal });
         }
-        let (subject, result) = match request {
-            Request::Read { tag, query, full } => {
-                (Subject::Tag(tag), reads.on_read(cx, table, from, tag, query, full))
+        let answered = match request {
+            Request::Prepare { .. } | Request::DecideRelayed { .. } | Request::Read { .. } => {
+                unreachable!("the inbox has set them apart")
             }
             Request::Check { tag, round, check } => {
                 return reads.on_check(CheckRequest { from, tag, round, check });
             }
             Request::Priority { call, priority } => {
                 return reads.on_priority(cx, (from, call), priority);
-            }
-            Request::Prepare { header, part } => {
-                cx.events.note(Event::PartArrived);
-                reads.note_part(from, header.ts(), &part);
-                self.guarded(from, &header, |cx, table| {
-                    resolve::on_prepare(cx, table, from, &header, part, screened.part())
-                })
             }
             Request::Inquire { header } => self
                 .guarded(from, &header, |cx, table| resolve::on_inquire(cx, table, from, &header)),
@@ -200,10 +229,6 @@ impl<S: Store> Replica<S> {
             Request::Decide { header, evidence } => {
                 return resolver.on_decide(cx, table, from, &header, &evidence);
             }
-            Request::DecideRelayed { header, verdicts } => {
-                let shown = screened.shown(&cx.charter);
-                return resolver.on_decide_relayed(cx, table, from, &header, &verdicts, shown);
-            }
             Request::Amendment { version } => {
                 return lifecycle::on_want_amendment(cx, from, version);
             }
@@ -215,9 +240,7 @@ impl<S: Store> Replica<S> {
             Request::Freeze(_) => unreachable!("revocations are taken out of the inbox first"),
             Request::Accuse(contradiction) => return equivocation::keep(cx, *contradiction),
         };
-        if let Err(refusal) = result {
-            self.cx.effects.reply(from, Reply::Refused { subject, refusal });
-        }
+        self.refuse_unless(from, answered);
     }
 
     /// Runs the `handler` of a request about a transaction, unless the seal has the answer.

@@ -12,7 +12,7 @@ use super::line::Lines;
 use super::priority;
 use super::table_pages::TablePages;
 use crate::admit::{SHIFTS_WAITED, Scheduler};
-use crate::context::{Asker, Built, Context, MOST_ERRANDS, Report};
+use crate::context::{ArrivedRead, Asker, Built, Context, MOST_ERRANDS, Report};
 use crate::io::Event;
 use crate::safety::vote_rules::Lock;
 use crate::state::{Believed, Claim};
@@ -173,9 +173,7 @@ impl Reads {
         cx: &mut Context,
         table: &mut Table,
         from: Address,
-        tag: Tag,
-        query: Query,
-        full: bool,
+        ArrivedRead { tag, query, full }: ArrivedRead,
     ) -> Result<(), Refusal> {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
         let is_scan = matches!(query.target, Target::Range { .. });

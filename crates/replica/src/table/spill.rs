@@ -9,12 +9,12 @@ mod rows;
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 
-use ledgerline_protocol::{Epoch, Message, Peer, Request, Stamp};
+use ledgerline_protocol::{Epoch, Stamp};
 
 use self::rows::all_rows;
 use super::{Entry, Handle, Table};
 use crate::admit::TRANSACTION_BYTES;
-use crate::context::{Context, EPOCHS_IN_MEMORY};
+use crate::context::{Content, Context, EPOCHS_IN_MEMORY};
 use crate::io::Event;
 use crate::safety::vote_rules::Lock;
 use crate::state::ScratchRows;
@@ -40,20 +40,6 @@ pub(crate) struct Spill {
     restored_bytes: usize,
     /// What else they have had read, whether or not anything came back.
     searched_bytes: usize,
-}
-
-/// The transaction that a message may have us look for.
-fn subject(message: &Message) -> Option<Stamp> {
-    match message {
-        Message::Request(Request::FindHeader { stamp, .. }) => Some(*stamp),
-        Message::Request(request) => request.header().map(|header| header.stamp()),
-        Message::Peer(peer) => match &**peer {
-            Peer::Fetch { stamp, .. } => Some(*stamp),
-            Peer::Outcome { header, .. } | Peer::Part { header, .. } => Some(header.stamp()),
-            _ => None,
-        },
-        Message::Reply(_) => None,
-    }
 }
 
 /// Also says whether it is full, so that there may be more.
@@ -155,9 +141,9 @@ impl Table {
     }
 
     /// Whether acting on a message could bring a transaction back.
-    pub fn may_restore_for(&self, cx: &Context, message: &Message) -> bool {
+    pub fn may_restore_for(&self, cx: &Context, message: &Content) -> bool {
         cx.ledger.spilled_through().is_some()
-            && subject(message).is_some_and(|stamp| self.may_be_spilled(cx, stamp))
+            && message.subject().is_some_and(|stamp| self.may_be_spilled(cx, stamp))
     }
 
     pub(super) fn restore(&mut self, cx: &mut Context, stamp: Stamp) -> Option<Handle> {

@@ -1,9 +1,9 @@
 //! [Warming](warm) the entries and the keys that a batch is about to use.
 
-use ledgerline_protocol::{Item, Key, Message, Query, Request, Stamp, Target, Write};
+use ledgerline_protocol::{Item, Stamp, Write};
 
 use super::{Entry, Handle, Table};
-use crate::context::Context;
+use crate::context::{Content, Context};
 use crate::state::{Claims, Warming, warm};
 
 /// So many transactions fit in a processor's cache, with room to spare.
@@ -27,25 +27,6 @@ fn touch_entry(entry: &Entry) -> usize {
     (heard + kept + rest) ^ (stamp.ts.0 ^ talk.sent_at.0) as usize
 }
 
-fn read_by(message: &Message) -> Option<&Key> {
-    match message {
-        Message::Request(Request::Read {
-            query: Query { target: Target::Key(key) | Target::Turn { key, .. }, .. },
-            ..
-        }) => Some(key),
-        _ => None,
-    }
-}
-
-fn named_by(message: &Message) -> Option<Stamp> {
-    match message {
-        Message::Request(
-            Request::Prepare { header, .. } | Request::DecideRelayed { header, .. },
-        ) => Some(header.stamp()),
-        _ => None,
-    }
-}
-
 fn items<'a>(entries: &[&'a Entry]) -> impl Iterator<Item = &'a Item> {
     let parts = entries.iter().flat_map(|entry| &entry.part);
     parts.flat_map(|part| part.items.iter().take(WARMED_ITEMS))
@@ -53,10 +34,10 @@ fn items<'a>(entries: &[&'a Entry]) -> impl Iterator<Item = &'a Item> {
 
 impl Table {
     /// For reads, parts and outcomes.
-    pub fn warm_for<'a>(&self, cx: &Context, messages: impl Iterator<Item = &'a Message> + Clone) {
-        cx.ledger.locks().warm(messages.clone().filter_map(read_by));
-        cx.ledger.sealed_rows().warm(messages.clone().filter_map(read_by));
-        self.warm_with_locks(cx, messages.filter_map(named_by));
+    pub fn warm_for<'a>(&self, cx: &Context, messages: impl Iterator<Item = &'a Content> + Clone) {
+        cx.ledger.locks().warm(messages.clone().filter_map(Content::key_read));
+        cx.ledger.sealed_rows().warm(messages.clone().filter_map(Content::key_read));
+        self.warm_with_locks(cx, messages.filter_map(Content::subject));
     }
 
     /// For the votes that are due.
