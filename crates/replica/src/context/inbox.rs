@@ -11,6 +11,7 @@ use ledgerline_protocol::{
     Target,
 };
 
+use super::FoundRow;
 use super::signatures::ArrivedBatch;
 use crate::admit::ScreenedPart;
 
@@ -49,6 +50,10 @@ pub(crate) struct ArrivedRead {
     pub tag: Tag,
     pub query: Query,
     pub full: bool,
+    /// A version of the charter under which its key is ours, and its asker may read that.
+    pub allowed_under: Option<u32>,
+    /// Its row, if that is so and memory had it.
+    pub glimpse: Option<FoundRow>,
 }
 
 impl ArrivedRead {
@@ -72,7 +77,8 @@ impl From<Message> for Content {
                 Content::Decide(RelayedDecide { header, verdicts, shown: None })
             }
             Message::Request(Request::Read { tag, query, full }) => {
-                Content::Read(Box::new(ArrivedRead { tag, query, full }))
+                let (allowed_under, glimpse) = (None, None);
+                Content::Read(Box::new(ArrivedRead { tag, query, full, allowed_under, glimpse }))
             }
             other => Content::Other(Box::new(other)),
         }

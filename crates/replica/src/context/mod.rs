@@ -36,7 +36,7 @@ pub(crate) use guards::EPOCHS_IN_MEMORY;
 pub use inbox::Inbox;
 pub(crate) use inbox::{Arrival, ArrivedRead, Content, RelayedDecide};
 pub use readers::Spare;
-pub(crate) use readers::{Asker, Built, Errand, Length, MOST_ERRANDS, Report, Words};
+pub(crate) use readers::{Asker, Built, Errand, FoundRow, Length, MOST_ERRANDS, Report, Words};
 pub use screen::Screen;
 use signatures::SignatureChecks;
 pub(crate) use signatures::{batch_bytes, bytes_of};

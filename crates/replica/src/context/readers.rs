@@ -5,11 +5,11 @@
 
 use std::sync::{Arc, Weak};
 
-use ledgerline_protocol::{Answer, Digest, Entry, Epoch, Key, Refusal, Stamp, Timestamp};
+use ledgerline_protocol::{Answer, Digest, Entry, Epoch, Key, Refusal, Stamp, Timestamp, Version};
 
 use super::Context;
 use crate::io::Store;
-use crate::state::schema::Need;
+use crate::state::schema::{Need, Stored};
 use crate::state::{Believed, Bill, Claim, Claims, CutShort, RangeReads, RangeWord, Word};
 
 /// After so many errands whose findings were overtaken, the voting thread reads for itself.
@@ -60,10 +60,29 @@ pub(crate) struct Built {
     pub keys: Vec<Key>,
 }
 
+/// What the store holds for a key, ready to be sent if the word on it is believed.
+pub(crate) struct FoundRow {
+    pub version: Version,
+    pub word: Word,
+    pub digest: Digest,
+    /// Unless only the digest is to be sent.
+    pub answer: Option<Answer>,
+    /// Of its value.
+    pub bytes: usize,
+}
+
+impl FoundRow {
+    pub fn new((stored, word): (Option<Stored>, Word), full: bool) -> FoundRow {
+        let bytes = stored.as_ref().map_or(0, Stored::value_bytes);
+        let entry = stored.map_or(Entry::Absent, Entry::from);
+        let (version, answer) = (entry.version(), Answer::Entry(entry));
+        FoundRow { version, word, digest: answer.digest(), answer: full.then_some(answer), bytes }
+    }
+}
+
 pub(crate) enum Report {
     Words(Words),
-    /// What the store holds for a key, and a word on that.
-    Row(Entry, Word),
+    Row(FoundRow),
     Answer(Built),
     CutShort,
     Refused(Refusal),

@@ -1,5 +1,5 @@
-//! The checks that need nothing of a replica's state, made ahead of the tick: rule 1, MACs, signatures, and a
-//! glance at the rows that are in memory.
+//! The checks that need nothing of a replica's state, made ahead of the tick: rule 1, MACs, signatures, the right
+//! to read a key, and a glance at the rows that are in memory.
 //!
 //! A driver with threads to spare makes them there, for a whole batch. Whatever it has not checked, the tick checks
 //! by the same functions when it gets that far. So screening changes where the work is done, and no answer.
@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 };
 
 use super::signatures::{ArrivedBatch, SignatureChecks};
-use super::{Arrival, Content, Context, Inbox, RelayedDecide};
+use super::{Arrival, ArrivedRead, Content, Context, FoundRow, Inbox, RelayedDecide};
 use crate::admit::ScreenedPart;
 use crate::io::{Event, Store};
 use crate::safety::vote_rules::Validity;
@@ -20,6 +20,10 @@ use crate::state::{Claims, SealedRows};
 
 /// No quota has been asked yet, so a part with more items, or slow rules, is left until its author's has.
 const SCREENED_ITEMS: usize = 64;
+
+/// Nor has any budget for reading been asked, so only so much is copied from the cache: of one row, and for one inbox.
+const GLIMPSED_ROW_BYTES: usize = 16 << 10;
+const GLIMPSED_BYTES: usize = 256 << 10;
 
 /// Checks messages for one replica, on any thread. It comes from [`Replica::screen`](crate::Replica::screen).
 pub struct Screen {
@@ -57,7 +61,7 @@ impl Screen {
     /// Notes what it finds beside each message.
     pub fn check(&mut self, inbox: &mut Inbox) {
         let (shard, before) = (self.shard(), self.verifier.verifications());
-        let rows = self.rows.upgrade();
+        let (rows, mut bytes_left) = (self.rows.upgrade(), GLIMPSED_BYTES);
         for Arrival { from, content } in &mut inbox.arrivals {
             match content {
                 Content::Prepare { header, part, screened } => {
@@ -67,7 +71,9 @@ impl Screen {
                     let found = Relayed::verify(verdicts, header, &self.mac_keys).ok();
                     *shown = found.map(|it| (it, self.charter().version()));
                 }
-                Content::Read(_) => {}
+                Content::Read(read) => {
+                    self.check_read(*from, read, rows.as_deref(), &mut bytes_left)
+                }
                 Content::Other(message) => self.expect_evidence(*from, message),
             }
         }
@@ -98,6 +104,29 @@ impl Screen {
                 self.expect_shown(peer, message);
             }
             _ => {}
+        }
+    }
+
+    fn check_read(
+        &self,
+        from: Address,
+        read: &mut ArrivedRead,
+        rows: Option<&SealedRows>,
+        bytes_left: &mut usize,
+    ) {
+        let (Address::Member { member, .. }, Some(key), charter) =
+            (from, read.key(), self.charter())
+        else {
+            return;
+        };
+        if read.query.target.locate(charter, charter.in_good_standing(member))
+            == Ok((self.shard(), true))
+        {
+            let found =
+                rows.and_then(|rows| rows.glimpse(key, GLIMPSED_ROW_BYTES.min(*bytes_left)));
+            read.glimpse = found.map(|found| FoundRow::new(found, read.full));
+            read.allowed_under = Some(charter.version());
+            *bytes_left -= read.glimpse.as_ref().map_or(0, |row| row.bytes);
         }
     }
 
@@ -151,7 +180,8 @@ impl Screen {
 #[cfg(test)]
 mod tests {
     use ledgerline_protocol::{
-        Batch, Evidence, MemberId, Position, RelayedAck, Seat, Statement, Verdict,
+        Batch, Epoch, Evidence, Key, MemberId, Position, Query, RelayedAck, Seat, Statement,
+        Target, Verdict,
     };
     use ledgerline_samples::{
         TS, amendment, charter, mac_keys, next_terms, payment, proposal, replica, signed, signer,
@@ -236,6 +266,23 @@ mod tests {
             tick.verifier.verifications()
         });
         assert_eq!(spent, [0, 4]);
+    }
+
+    #[test]
+    fn a_read_is_allowed_only_to_one_who_may_and_at_the_shard_of_its_key() {
+        let key = Key::from("note/r0/m0/1");
+        let home = charter().locate(&key).unwrap().shard;
+        let allowed = |shard: ShardId, member, at| {
+            let query = Query { target: Target::Key(key.clone()), at };
+            let from = Address::Member { member: MemberId(member), connection: 0 };
+            let mut screen = screen_of(shard.replica(Seat::wrapping(0)));
+            let found = found(&mut screen, from, Request::Read { tag: 0, query, full: true });
+            if let Content::Read(read) = found { read.allowed_under } else { panic!("it is one") }
+        };
+        assert_eq!(allowed(home, 0, None), Some(charter().version()));
+        assert_eq!(allowed(home, 1, None), None);
+        assert_eq!(allowed(home, 0, Some(Epoch(1))), None);
+        assert_eq!(allowed(charter().shards().find(|it| *it != home).unwrap(), 0, None), None);
     }
 
     fn keys_of(replica: ReplicaId) -> Arc<MacKeys> {

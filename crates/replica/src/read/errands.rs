@@ -6,7 +6,7 @@ use ledgerline_protocol::{
 
 use super::feed::FeedRead;
 use super::serve::{Read, Wanted, refuse_scan};
-use crate::context::{Context, Errand, Length, Report};
+use crate::context::{Context, Errand, FoundRow, Length, Report};
 use crate::io::Event;
 use crate::state::schema::{self, Need, Stored};
 use crate::state::{Bill, CutShort, KEY_WORK_BYTES, NAMED_LOCKS};
@@ -28,7 +28,7 @@ pub(super) fn errand_for(
     }
     Ok(match target {
         Target::Key(key) | Target::Counter { key, .. } | Target::Turn { key, .. } => {
-            cx.has_readers_for(Length::Short).then(|| for_key(cx, key, at, wanted)).flatten()
+            cx.has_readers_for(Length::Short).then(|| for_key(cx, key, read, wanted)).flatten()
         }
         Target::Table(_) => None,
         _ if !cx.has_readers_for(Length::Long) => None,
@@ -44,7 +44,8 @@ pub(super) fn errand_for(
     })
 }
 
-fn for_key(cx: &Context, key: &Key, at: Option<Epoch>, wanted: Wanted) -> Option<Errand> {
+fn for_key(cx: &Context, key: &Key, read: &Read, wanted: Wanted) -> Option<Errand> {
+    let at = read.query.at;
     let entry = |stored: Option<Stored>| stored.map_or(Entry::Absent, Entry::from);
     if at.is_some() {
         let (snapshot, name) =
@@ -55,13 +56,16 @@ fn for_key(cx: &Context, key: &Key, at: Option<Epoch>, wanted: Wanted) -> Option
             Report::Answer(wanted.build(Answer::Entry(entry(row.and_then(|row| bill.parse(&row))))))
         }));
     }
-    if cx.ledger.is_at_hand(key, Need::Whole, COPIED_BYTES) {
+    let is_at_hand = match read.has_missed {
+        true => cx.ledger.locks().writes(key).next().is_some(),
+        false => cx.ledger.is_at_hand(key, Need::Whole, COPIED_BYTES),
+    };
+    if is_at_hand {
         return None;
     }
-    let (rows, key) = (cx.ledger.sealed_rows().clone(), key.clone());
+    let (rows, key, full) = (cx.ledger.sealed_rows().clone(), key.clone(), read.full);
     Some(Errand::new(Length::Short, 1, move |bill| {
-        let (stored, word) = rows.fetch(&key, bill);
-        Report::Row(entry(stored), word)
+        Report::Row(FoundRow::new(rows.fetch(&key, bill), full))
     }))
 }
 

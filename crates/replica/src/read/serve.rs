@@ -12,7 +12,7 @@ use super::line::Lines;
 use super::priority;
 use super::table_pages::TablePages;
 use crate::admit::{SHIFTS_WAITED, Scheduler};
-use crate::context::{ArrivedRead, Asker, Built, Context, MOST_ERRANDS, Report};
+use crate::context::{ArrivedRead, Asker, Built, Context, FoundRow, MOST_ERRANDS, Report};
 use crate::io::Event;
 use crate::safety::vote_rules::Lock;
 use crate::state::{Believed, Claim};
@@ -26,7 +26,11 @@ pub(super) struct Read {
     pub from: Address,
     pub tag: Tag,
     pub query: Query,
-    full: bool,
+    pub full: bool,
+    /// See [`ArrivedRead::allowed_under`].
+    allowed_under: Option<u32>,
+    /// Whether its row was not in memory when it came.
+    pub has_missed: bool,
     /// How often a reader has been sent for it.
     errands: u8,
 }
@@ -118,16 +122,29 @@ pub(crate) struct Reads {
 
 /// Whether the charter of this moment lets us tell `member` the answer.
 pub(super) fn check_right(cx: &Context, member: MemberId, query: &Query) -> Result<(), Refusal> {
+    check_right_given(cx, member, query, None)
+}
+
+/// The same, if that has been found to be `allowed_under` some version.
+fn check_right_given(
+    cx: &Context,
+    member: MemberId,
+    query: &Query,
+    allowed_under: Option<u32>,
+) -> Result<(), Refusal> {
     if cx.gate.tenure.is_in_doubt(cx.now) || cx.is_retired() {
         return Err(Refusal::NotReady);
     }
     // For a read or a check that has waited.
     cx.require_unfrozen_reader(member)?;
     let charter = cx.charter.at(cx.now);
-    let asker = charter.in_good_standing(member).ok_or(Refusal::Denied(Violation::NotAMember))?;
-    let (shard, may_read) = query.target.locate(charter, Some(asker)).map_err(Refusal::Denied)?;
     let placing = query.placing(&cx.charter, cx.present());
     let is_placed_alike = placing.shards().len() == charter.shards().len();
+    if is_placed_alike && allowed_under == Some(charter.version()) {
+        return Ok(());
+    }
+    let asker = charter.in_good_standing(member).ok_or(Refusal::Denied(Violation::NotAMember))?;
+    let (shard, may_read) = query.target.locate(charter, Some(asker)).map_err(Refusal::Denied)?;
     let shard = if is_placed_alike {
         shard
     } else {
@@ -173,13 +190,14 @@ impl Reads {
         cx: &mut Context,
         table: &mut Table,
         from: Address,
-        ArrivedRead { tag, query, full }: ArrivedRead,
+        ArrivedRead { tag, query, full, allowed_under, glimpse }: ArrivedRead,
     ) -> Result<(), Refusal> {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
         let is_scan = matches!(query.target, Target::Range { .. });
         cx.events.note(if is_scan { Event::ScanAsked } else { Event::ReadAsked });
-        check_right(cx, member, &query)?;
-        let read = Read { from, tag, query, full, errands: 0 };
+        check_right_given(cx, member, &query, allowed_under)?;
+        let has_missed = allowed_under.is_some() && glimpse.is_none();
+        let read = Read { from, tag, query, full, allowed_under, has_missed, errands: 0 };
         if let Target::Table(query) = &read.query.target {
             let query = (**query).clone();
             return self.table_pages.on_read(cx, &mut self.disclosures, read, query);
@@ -187,7 +205,11 @@ impl Reads {
         let waits = self.lines.join(cx, table, member, &read);
         cx.spend_work(from.party(), cx.ledger.locks().take_work_bytes());
         if !waits {
-            return self.answer(cx, read);
+            let Some(row) = glimpse else { return self.answer(cx, read) };
+            require_state(cx, None)?;
+            cx.require_work_budget(from)?;
+            cx.spend_work(from.party(), row.bytes);
+            return self.answer_from_row(cx, read, row);
         }
         cx.events.note(Event::ReadParked);
         cx.effects.reply(from, Reply::Parked { tag });
@@ -228,7 +250,7 @@ impl Reads {
     fn answer_late(&mut self, cx: &mut Context, read: Read, report: Option<Report>) {
         let Read { from: from @ Address::Member { member, .. }, tag, .. } = read else { return };
         // The charter may have changed while it waited.
-        let allowed = check_right(cx, member, &read.query);
+        let allowed = check_right_given(cx, member, &read.query, read.allowed_under);
         let answered = allowed.and_then(|()| match report {
             Some(report) => self.answer_from(cx, read, report),
             None => self.answer(cx, read),
@@ -264,7 +286,7 @@ impl Reads {
         Ok(())
     }
 
-    /// A page is as it was when the reader was sent. A row is sent only if it is still the newest.
+    /// A page is as it was when the reader was sent.
     fn answer_from(&mut self, cx: &mut Context, read: Read, report: Report) -> Result<(), Refusal> {
         require_state(cx, None)?;
         match (report, &read.query.target) {
@@ -274,19 +296,31 @@ impl Reads {
                 }
                 self.send(cx, read, built, Believed::default());
             }
-            (Report::Row(entry, word), Target::Key(key) | Target::Turn { key, .. }) => {
-                let claim = [Claim { key, read: Some(entry.version()), item: None }].into_iter();
-                let believed = cx.believe_keys(Some(word), None, claim.clone());
-                if believed.rest(claim).next().is_some() {
-                    return self.answer(cx, read);
-                }
-                let built = self.wanted(&read).build(Answer::Entry(entry));
-                self.send(cx, read, built, believed);
-            }
-            (Report::Row(..) | Report::Words(_), _) => return self.answer(cx, read),
+            (Report::Row(row), _) => return self.answer_from_row(cx, read, row),
+            (Report::Words(_), _) => return self.answer(cx, read),
             (Report::CutShort, _) => return Err(refuse_scan(cx, read.from)),
             (Report::Refused(refusal), _) => return Err(refusal),
         }
+        Ok(())
+    }
+
+    /// A row is sent only if it is still the newest.
+    fn answer_from_row(
+        &mut self,
+        cx: &mut Context,
+        read: Read,
+        row: FoundRow,
+    ) -> Result<(), Refusal> {
+        let (Target::Key(key) | Target::Turn { key, .. }) = &read.query.target else {
+            return self.answer(cx, read);
+        };
+        let FoundRow { version, word, digest, answer, .. } = row;
+        let claim = [Claim { key, read: Some(version), item: None }].into_iter();
+        let believed = cx.believe_keys(Some(word), None, claim.clone());
+        if believed.rest(claim).next().is_some() {
+            return self.answer(cx, read);
+        }
+        self.send(cx, read, Built { digest, answer, keys: Vec::new() }, believed);
         Ok(())
     }
 

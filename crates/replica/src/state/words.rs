@@ -163,6 +163,12 @@ impl Word {
     fn begin(rows: &SealedRows) -> Word {
         Word { as_of: rows.as_of(), agreed: Places::default(), has_missed: false }
     }
+
+    /// On the claim to have read what is `stored`.
+    fn on(mut self, stored: Option<Stored>) -> (Option<Stored>, Word) {
+        self.agreed.set(0, !matches!(stored, Some(Stored::Counter { .. })));
+        (stored, self)
+    }
 }
 
 /// What each of a request's ranges held at one moment, with the unsealed commits of that moment.
@@ -253,11 +259,20 @@ impl SealedRows {
 
     /// What the store holds for a key, and a word on the claim to have read that.
     pub fn fetch(&self, key: &Key, bill: &Bill) -> (Option<Stored>, Word) {
-        let mut word = Word::begin(self);
+        let word = Word::begin(self);
         let (stored, loaded) = self.with_row(key, Need::Whole, |row| bill.parse::<Stored>(row?));
         bill.add_row(loaded.or(stored.as_ref().map(Stored::value_bytes)).unwrap_or(0));
-        word.agreed.set(0, !matches!(stored, Some(Stored::Counter { .. })));
-        (stored, word)
+        word.on(stored)
+    }
+
+    /// The same, if its row takes no disk, and is no longer than so much.
+    pub fn glimpse(&self, key: &Key, most_bytes: usize) -> Option<(Option<Stored>, Word)> {
+        let word = Word::begin(self);
+        let stored = self.peek(key, Need::Whole, |row| match row {
+            Some(row) if row.len() > most_bytes => None,
+            _ => row.map(decode_stored).transpose().ok(),
+        });
+        Some(word.on(stored??))
     }
 }
 
