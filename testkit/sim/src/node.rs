@@ -168,6 +168,7 @@ impl Node {
         recovery.keeps_damaged_files();
         // No simulation is large enough to spill for want of memory.
         recovery.spill_eagerly();
+        recovery.cross_check_votes(seed.is_multiple_of(2));
         let readings = Arc::new(AtomicU32::new(0));
         let (job, counter) = (self.job, readings.clone());
         recovery.time_with(Box::new(move || job * counter.fetch_add(1, Relaxed)));

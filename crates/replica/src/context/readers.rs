@@ -5,12 +5,15 @@
 
 use std::sync::{Arc, Weak};
 
-use ledgerline_protocol::{Answer, Digest, Entry, Epoch, Key, Refusal, Stamp, Timestamp, Version};
+use ledgerline_protocol::{
+    Answer, Digest, Entry, Epoch, Key, Part, Refusal, Scan, Stamp, Timestamp, Version,
+};
 
 use super::Context;
 use crate::io::Store;
+use crate::safety::descriptor::Descriptor;
 use crate::state::schema::{Need, Stored};
-use crate::state::{Believed, Bill, Claim, Claims, CutShort, RangeReads, RangeWord, Word};
+use crate::state::{Believed, Bill, Claim, Claims, CutShort, RangeReads, RangeWord, Survey, Word};
 
 /// After so many errands whose findings were overtaken, the voting thread reads for itself.
 pub(crate) const MOST_ERRANDS: u8 = 3;
@@ -135,8 +138,30 @@ impl<S: Store + ?Sized> Context<S> {
         request: &impl Claims,
     ) -> Believed<'a> {
         let keys = self.believe_keys(words.keys, time, request.claims());
-        let scans = (request.scans(), self.owned(Some(epoch)));
-        words.ranges.as_ref().map_or(keys, |word| self.ledger.believe_ranges(keys, word, scans))
+        self.believe_ranges(keys, words, (request.scans(), epoch))
+    }
+
+    /// The same for a part, with all else that one look at each of its keys can tell.
+    pub fn survey<'a>(
+        &self,
+        words: &'a Words,
+        surveyed @ (stamp, part, _): (Stamp, &Part, &Descriptor),
+    ) -> Survey<'a> {
+        let is_recent = self.ledger.has_writes_after(self.watermark_for(Some(stamp.ts)));
+        let Survey { locks, believed } =
+            if is_recent { self.ledger.survey(surveyed, words.keys) } else { Survey::default() };
+        let scans = (&part.scans[..], self.epoch_of(stamp));
+        Survey { locks, believed: self.believe_ranges(believed, words, scans) }
+    }
+
+    fn believe_ranges<'a>(
+        &self,
+        keys: Believed<'a>,
+        words: &'a Words,
+        (scans, epoch): (&[Scan], Epoch),
+    ) -> Believed<'a> {
+        let Some(word) = &words.ranges else { return keys };
+        self.ledger.believe_ranges(keys, word, (scans, self.owned(Some(epoch))))
     }
 
     /// The errand that a request should wait for, if what is `believed` of it leaves something to load.

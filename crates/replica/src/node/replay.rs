@@ -52,6 +52,12 @@ impl<S: Store> Recovery<S> {
         self.0.table.spill_eagerly();
     }
 
+    /// Has it panic wherever the fast path of a vote says yes, and the exact rules would not. That undoes the fast
+    /// path's gain, so it is for tests. If its table of keys `collides`, that goes by digests of only 8 bits.
+    pub fn cross_check_votes(&mut self, collides: bool) {
+        self.0.cx.ledger.doubt_surveys(collides);
+    }
+
     /// Takes the log's next record. Sealed epochs go to the store on the way, so that a log of any
     /// length fits in memory.
     pub fn replay(&mut self, record: &[u8]) {

@@ -33,7 +33,6 @@ impl KeyDigest {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Use {
     pub key: KeyDigest,
-    #[expect(dead_code)]
     pub access: Access,
 }
 

@@ -34,9 +34,19 @@ impl KeyTable {
     /// Visits every undecided lock that conflicts with a part, its own included, and the newest
     /// committed one of each kind on each key.
     pub fn conflicts(&self, part: &Part, mut visit: impl FnMut(Stamp, Access, Lock)) {
+        self.conflicts_on_keys(part, &mut visit);
+        self.conflicts_by_ranges(part, visit);
+    }
+
+    /// Those on its own keys.
+    pub fn conflicts_on_keys(&self, part: &Part, mut visit: impl FnMut(Stamp, Access, Lock)) {
         for item in &part.items {
             self.on(&item.key).inspect(|on| on.conflicts(item.access(), &mut visit));
         }
+    }
+
+    /// Those on the keys in its ranges, and on the ranges around its writes.
+    pub fn conflicts_by_ranges(&self, part: &Part, mut visit: impl FnMut(Stamp, Access, Lock)) {
         for scan in &part.scans {
             // Adding its lock, and giving it up, passes all the others with its prefix.
             self.pass(self.ranges.get(&scan.range.prefix).map_or(0, Vec::len));

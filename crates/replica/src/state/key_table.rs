@@ -8,11 +8,11 @@
 //! `conflicts` has the questions that are asked of the locks.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Epoch, Item, Key, KeyRange, Part, Stamp};
+use foldhash::HashMap;
+use ledgerline_protocol::{Epoch, Item, Key, KeyRange, Part, Stamp, Write};
 
 use super::holders::{Handle, Holders, OnKey};
 use super::last_writes::LastWrites;
@@ -32,11 +32,31 @@ pub(crate) struct KeyTable {
     holders: Holders,
     last_writes: LastWrites,
     /// The locks on ranges, by their prefix.
-    pub(super) ranges: BTreeMap<Key, Vec<(KeyRange, Stamp, Lock)>>,
+    pub(super) ranges: HashMap<Key, Vec<(KeyRange, Stamp, Lock)>>,
     pub(super) work_bytes: Cell<usize>,
 }
 
+/// All that memory has about one key.
+#[derive(Clone, Copy)]
+pub(super) struct Known<'a> {
+    pub on: Option<OnKey<'a>>,
+    /// Its last sealed write.
+    pub last: Option<&'a LastWrite>,
+}
+
+impl<'a> Known<'a> {
+    /// Of those that have committed, and are not sealed.
+    pub fn newest_write(self) -> Option<(Stamp, &'a Write)> {
+        self.on?.writes().next()
+    }
+}
+
 impl KeyTable {
+    /// Has it go by only 8 bits of each digest from now on, so that a test meets collisions.
+    pub(super) fn narrow(&mut self) {
+        self.slots.narrow();
+    }
+
     fn slot(&self, key: &str) -> Slot {
         self.slots.get(Digested::of(key), Targets(&self.holders, &self.last_writes))
     }
@@ -155,11 +175,10 @@ impl KeyTable {
         keys
     }
 
-    /// Whether a key has a committed write that is not sealed, and its last that is.
-    pub(super) fn news(&self, key: &Key) -> (bool, Option<&LastWrite>) {
-        let Slot { locks, last_write, .. } = self.slot(key.as_str());
-        let has_unsealed = locks.is_some_and(|it| self.holders.at(it).writes().next().is_some());
-        (has_unsealed, self.last_writes.write_at(last_write))
+    pub(super) fn known(&self, key: Digested) -> Known<'_> {
+        let slot = self.slots.get(key, Targets(&self.holders, &self.last_writes));
+        let on = slot.locks.map(|place| self.holders.at(place));
+        Known { on, last: self.last_writes.write_at(slot.last_write) }
     }
 
     pub(super) fn last_write(&self, key: &Key) -> Option<&LastWrite> {

@@ -50,6 +50,8 @@ pub(crate) struct Ledger<S: ?Sized> {
     not_yet_durable: Option<Epoch>,
     /// It has the committed writes that are not in the store's data yet, nor spilled.
     pub(super) keys: KeyTable,
+    /// See [`doubt_surveys`](Self::doubt_surveys).
+    pub(super) doubts_surveys: bool,
     debits: Debits,
     /// How many last writes have gone to scratch rows. It keeps their names apart, though a copy may repeat a write.
     pub(super) moved_writes: u64,
@@ -90,6 +92,7 @@ impl<S: Store> Ledger<S> {
             applying: None,
             not_yet_durable: None,
             keys: KeyTable::default(),
+            doubts_surveys: false,
             debits: Debits::default(),
             moved_writes: 0,
             older_adds: OlderAdds::default(),
@@ -182,6 +185,12 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// We have all that committed through this epoch.
     pub fn applied_or_applying(&self) -> Epoch {
         self.applying.unwrap_or(self.applied())
+    }
+
+    /// Whether no row of the store is newer than the commits that we have. A catch-up may put such rows there.
+    pub(super) fn is_behind_memory(&self) -> bool {
+        let Metadata { base, frontier, .. } = self.metadata;
+        frontier == base || self.applying == Some(frontier)
     }
 
     /// The seal of an epoch that is in the history.
@@ -462,10 +471,14 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// The last writer of the store's row for a key.
     pub(super) fn stored_stamp(&self, key: &Key) -> Option<Stamp> {
-        self.with_row(key, Need::Outline, |row| match RecordRow::of(row) {
+        self.with_row(key, Need::Outline, |row| self.stamp_of(row))
+    }
+
+    pub(super) fn stamp_of(&self, row: &[u8]) -> Option<Stamp> {
+        match RecordRow::of(row) {
             Some(record) => Some(record.stamp),
             None => self.parse(row).as_ref().map(Stored::stamp),
-        })
+        }
     }
 
     fn with_row<T>(&self, key: &Key, need: Need, look: impl Fn(&[u8]) -> Option<T>) -> Option<T> {

@@ -98,6 +98,11 @@ impl LastWrite {
         }
     }
 
+    /// Whether a `write` that has committed at `stamp` leaves nothing of it.
+    pub(super) fn is_replaced_by(&self, stamp: Stamp, write: &Write) -> bool {
+        self.effect != Effect::Added && stamp >= self.stamp && !matches!(write, Write::Add(_))
+    }
+
     pub(super) fn is_shown_by(&self, row: Option<Stamp>) -> bool {
         match self.effect {
             Effect::Deleted => row.is_none_or(|row| row > self.stamp),
@@ -257,9 +262,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     fn is_replaced(&self, key: &Key, last: &LastWrite) -> bool {
-        let replaces = |(stamp, write): &(Stamp, Write)| {
-            *stamp >= last.stamp && !matches!(write, Write::Add(_))
-        };
+        let replaces = |(stamp, write): &(Stamp, Write)| last.is_replaced_by(*stamp, write);
         // All of a counter's writes are adds, and they may be thousands.
         last.effect != Effect::Added && self.unsealed_writes(key).iter().any(replaces)
     }

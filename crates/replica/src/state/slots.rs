@@ -68,8 +68,8 @@ impl Digested<'_> {
 #[derive(Default)]
 pub(super) struct Slots {
     pieces: [HashTable<Slot>; PIECES],
-    /// Whether it goes by only 8 bits of each digest, so that a test meets collisions.
-    pub is_narrow: bool,
+    /// Whether it goes by only 8 bits of each digest.
+    is_narrow: bool,
 }
 
 /// A piece itself draws on both ends of a hash.
@@ -77,11 +77,20 @@ fn piece_of(hash: u64) -> usize {
     (hash >> u32::BITS) as usize % PIECES
 }
 
+fn narrowed(hash: u64) -> u64 {
+    u64::from_le_bytes([hash as u8; 8])
+}
+
 impl Slots {
     fn hash(&self, digest: KeyDigest) -> u64 {
-        match self.is_narrow {
-            true => u64::from_le_bytes([digest.bits() as u8; 8]),
-            false => digest.bits(),
+        if self.is_narrow { narrowed(digest.bits()) } else { digest.bits() }
+    }
+
+    pub fn narrow(&mut self) {
+        self.is_narrow = true;
+        for slot in std::mem::take(&mut self.pieces).into_iter().flatten() {
+            let hash = narrowed(slot.hash);
+            self.pieces[piece_of(hash)].insert_unique(hash, Slot { hash, ..slot }, |it| it.hash);
         }
     }
 

@@ -18,10 +18,12 @@ use ledgerline_protocol::{
     Access, Check, Epoch, Item, Key, Owned, Part, Scan, Version, Write, decode_stored, limits,
 };
 
+use super::key_table::Known;
 use super::ledger::{KEY_WORK_BYTES, Ledger};
 use super::ranges::{CutShort, Found, Listed, NAMED_LOCKS, RangeRead, Reach};
 use super::schema::{Need, RecordRow, Stored};
 use super::sealed_rows::{AsOf, SealedRows};
+use super::slots::Digested;
 use crate::io::Store;
 
 /// What a reader may use, and has used and met.
@@ -88,6 +90,11 @@ impl Claim<'_> {
         Claim { key: &item.key, read: item.read, item: Some(item) }
     }
 
+    /// A debit is held against the counters that it adds to, so those count as well.
+    pub(super) fn by(item: &Item) -> Option<Claim<'_>> {
+        (item.read.is_some() || item.access() == Access::Add).then(|| Claim::of(item))
+    }
+
     pub fn misquotes(&self, value: &[u8]) -> bool {
         self.item.is_some_and(|item| item.misquotes(value))
     }
@@ -112,10 +119,8 @@ pub(crate) trait Claims: Send + Sync + 'static {
 }
 
 impl Claims for Part {
-    /// A debit is held against the counters that it adds to, so those count as well.
     fn claims(&self) -> impl Iterator<Item = Claim<'_>> + Clone {
-        let items = self.items.iter().filter(|it| it.read.is_some() || it.access() == Access::Add);
-        items.map(Claim::of)
+        self.items.iter().filter_map(Claim::by)
     }
 
     fn scans(&self) -> &[Scan] {
@@ -135,17 +140,23 @@ impl Claims for Check {
     }
 }
 
-/// Some of a request's first claims, by their places.
+/// Some of a request's claims, by their places. Every 32nd shares a bit, so to take one out may take others with it.
 #[derive(Clone, Copy, Default)]
-struct Places(u32);
+pub(super) struct Places(u32);
 
 impl Places {
-    fn has(self, place: usize) -> bool {
-        self.0.checked_shr(place as u32).is_some_and(|rest| rest & 1 == 1)
+    pub const ALL: Places = Places(u32::MAX);
+
+    fn bit(place: usize) -> u32 {
+        1 << (place % u32::BITS as usize)
     }
 
-    fn set(&mut self, place: usize, is_in: bool) {
-        self.0 |= u32::from(is_in).checked_shl(place as u32).unwrap_or(0);
+    pub fn has(self, place: usize) -> bool {
+        self.0 & Places::bit(place) != 0
+    }
+
+    pub fn remove_unless(&mut self, place: usize, stays: bool) {
+        self.0 &= if stays { u32::MAX } else { !Places::bit(place) };
     }
 }
 
@@ -159,14 +170,19 @@ pub(crate) struct Word {
 }
 
 impl Word {
-    /// It must come before any row is read.
+    /// It must come before any row is read, and each claim must then be [noted](Self::note).
     fn begin(rows: &SealedRows) -> Word {
-        Word { as_of: rows.as_of(), agreed: Places::default(), has_missed: false }
+        Word { as_of: rows.as_of(), agreed: Places::ALL, has_missed: false }
+    }
+
+    /// An add has read nothing, so nothing is concluded from its place.
+    fn note(&mut self, (place, claim): (usize, Claim), agrees: bool) {
+        self.agreed.remove_unless(place, agrees || claim.read.is_none());
     }
 
     /// On the claim to have read what is `stored`.
     fn on(mut self, stored: Option<Stored>) -> (Option<Stored>, Word) {
-        self.agreed.set(0, !matches!(stored, Some(Stored::Counter { .. })));
+        self.agreed.remove_unless(0, !matches!(stored, Some(Stored::Counter { .. })));
         (stored, self)
     }
 }
@@ -210,6 +226,10 @@ pub(crate) struct Believed<'a> {
 }
 
 impl Believed<'_> {
+    pub(super) fn in_keys(current: Places) -> Believed<'static> {
+        Believed { current, ranges: None }
+    }
+
     /// The claims that have yet to be looked at.
     pub fn rest<'a, C: Iterator<Item = Claim<'a>> + Clone>(
         &self,
@@ -230,7 +250,7 @@ impl SealedRows {
         let mut word = Word::begin(self);
         for (place, claim) in claims.enumerate() {
             let agrees = self.peek(claim.key, Need::Outline, |row| claim.agrees_with(row));
-            word.agreed.set(place, agrees == Some(true));
+            word.note((place, claim), agrees == Some(true));
             word.has_missed |= agrees.is_none();
         }
         word
@@ -252,7 +272,7 @@ impl SealedRows {
                 self.with_row(claim.key, Need::Outline, |row| claim.agrees_with(row));
             loaded.inspect(|bytes| bill.add_row(*bytes));
             loaded_bytes += loaded.unwrap_or(0);
-            word.agreed.set(place, agrees);
+            word.note((place, claim), agrees);
         }
         Ok(word)
     }
@@ -305,10 +325,15 @@ impl<S: Store + ?Sized> Ledger<S> {
         then.copies == self.as_of().copies && then.applied >= self.forgotten_through
     }
 
+    /// The claims that a word has found true, unless it is void.
+    pub(super) fn agreed(&self, word: Word) -> Places {
+        if self.remembers(word.as_of) { word.agreed } else { Places::default() }
+    }
+
     /// Whether a `version` that the store once had for a key is the newest that has committed.
-    fn is_still(&self, key: &Key, version: Version) -> bool {
+    pub(super) fn is_still(&self, key: &Key, version: Version, known: Known) -> bool {
         let writer = if let Version::Written(stamp) = version { Some(stamp) } else { None };
-        let (has_unsealed, last) = self.keys.news(key);
+        let (has_unsealed, last) = (known.newest_write().is_some(), known.last);
         self.note_work(KEY_WORK_BYTES);
         !has_unsealed && !self.may_have_spilled(key) && last.is_none_or(|it| it.is_shown_by(writer))
     }
@@ -329,13 +354,13 @@ impl<S: Store + ?Sized> Ledger<S> {
         word: Word,
         claims: impl Iterator<Item = Claim<'a>>,
     ) -> Believed<'static> {
-        let mut current = Places::default();
-        if self.remembers(word.as_of) {
-            for (place, claim) in claims.enumerate().filter(|(place, _)| word.agreed.has(*place)) {
-                current.set(place, claim.read.is_some_and(|read| self.is_still(claim.key, read)));
-            }
+        let mut current = self.agreed(word);
+        for (place, Claim { key, read, .. }) in claims.enumerate() {
+            let is_still =
+                |read| self.is_still(key, read, self.keys.known(Digested::of(key.as_str())));
+            current.remove_unless(place, current.has(place) && read.is_some_and(is_still));
         }
-        Believed { current, ranges: None }
+        Believed::in_keys(current)
     }
 
     pub fn believe_ranges<'a>(

@@ -11,6 +11,7 @@ use crate::admit::{
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::vote_rules::Validity;
+use crate::state::Quick;
 use crate::table::{Pending, Table};
 
 /// Takes a permit for a part, or else has it wait for one.
@@ -68,9 +69,8 @@ pub(super) fn validity(
     Ok(*pending.validity.insert(validity))
 }
 
-/// Whether a part may be ruled on now.
-pub(super) fn admit(cx: &mut Context, table: &mut Table, case: Case) -> Result<(), Objection> {
-    let Case { handle, header, part, .. } = case;
+/// Whether a part may have its keys looked at.
+pub(super) fn admit(cx: &mut Context, Case { header, part, .. }: Case) -> Result<(), Objection> {
     let change = part.charter_record().and_then(Proposal::from_record);
     cx.require_unfrozen_author(header, change.as_ref().map(|(_, change)| change))
         .map_err(|violation| Objection::Abort(Reason::Denied(violation)))?;
@@ -85,10 +85,20 @@ pub(super) fn admit(cx: &mut Context, table: &mut Table, case: Case) -> Result<(
         cx.events.note(Event::ScanCutShort);
         return Err(Objection::Abort(Reason::Throttled));
     }
+    Ok(())
+}
+
+/// Whether a part that has been surveyed may be ruled on now.
+pub(super) fn admit_to_keys(
+    cx: &mut Context,
+    table: &mut Table,
+    case: Case,
+) -> Result<(), Objection> {
+    let Case { handle, header, part, .. } = case;
     let usage = &table[handle].pending.usage;
     cx.policy.yield_to_priority((header, part), usage, cx.charter.timing(), cx.now)?;
     // The locks are counted, and not visited.
-    let locks = cx.ledger.locks().count(part);
+    let locks = if case.locks == Quick::AskExactly { cx.ledger.locks().count(part) } else { 0 };
     waiting::require_unswamped(cx, table, case, locks)?;
 
     cx.policy

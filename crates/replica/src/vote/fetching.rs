@@ -7,18 +7,9 @@ use std::sync::Arc;
 use ledgerline_protocol::{Header, Part, Reason};
 
 use crate::admit::Objection;
-use crate::context::{Asker, Context, MOST_ERRANDS, Report, Words};
+use crate::context::{Asker, Context, MOST_ERRANDS, Report};
 use crate::state::Believed;
 use crate::table::{Fetching, Table};
-
-pub(super) fn believe<'a>(
-    cx: &Context,
-    words: &'a Words,
-    header: &Header,
-    part: &Part,
-) -> Believed<'a> {
-    cx.believe(words, (Some(header.ts()), cx.epoch_of(header.stamp())), part)
-}
 
 /// Whether a part that obeys rule 1 has to wait for a reader, given what is `believed` of it.
 pub(super) fn must_wait(

@@ -5,13 +5,14 @@ use ledgerline_protocol::{Access, Header, Item, Kind, Part, Reason, Stamp, Versi
 use super::Case;
 use crate::context::Context;
 use crate::safety::vote_rules::{self, Freshness, Lock, Lookup, Obstacle};
-use crate::state::{Believed, Claim, Claims, CutShort};
+use crate::state::{Believed, Claim, Claims, CutShort, Quick};
 
 pub(super) struct Keys<'a> {
     cx: &'a Context,
     header: &'a Header,
     part: &'a Part,
     believed: Believed<'a>,
+    locks: Quick,
     lock: Lock,
     /// Once the rules have asked for the obstacle.
     pub rivals: Rivals,
@@ -21,10 +22,10 @@ impl<'a> Keys<'a> {
     /// `lock` is the one that the part has now.
     pub fn new(
         cx: &'a Context,
-        Case { header, part, believed, .. }: Case<'a>,
+        Case { header, part, believed, locks, .. }: Case<'a>,
         lock: Lock,
     ) -> Keys<'a> {
-        Keys { cx, header, part, believed, lock, rivals: Rivals::default() }
+        Keys { cx, header, part, believed, locks, lock, rivals: Rivals::default() }
     }
 
     /// Which record that the part creates is there already, of those that its author may not read.
@@ -54,7 +55,7 @@ impl Lookup for Keys<'_> {
     }
 
     fn obstacle(&mut self) -> Option<Obstacle> {
-        self.rivals = Rivals::of(self.cx, self.header.stamp(), self.part);
+        self.rivals = Rivals::of(self.cx, self.header.stamp(), self.part, self.locks);
         self.rivals.obstacle
     }
 
@@ -82,10 +83,11 @@ pub(super) struct Rivals {
 }
 
 impl Rivals {
-    fn of(cx: &Context, stamp: Stamp, part: &Part) -> Rivals {
-        let mut rivals = Rivals::default();
+    fn of(cx: &Context, stamp: Stamp, part: &Part, on_keys: Quick) -> Rivals {
+        let exist = on_keys == Quick::Yes { follows_commits: true };
+        let mut rivals = Rivals { exist, ..Rivals::default() };
         let is_copy = cx.gate.tenure.copies_of(part);
-        cx.ledger.locks().conflicts(part, |other, access, lock| {
+        let visit = |other, access, lock| {
             if is_copy(other) {
                 return;
             }
@@ -97,7 +99,11 @@ impl Rivals {
             }
             rivals.has_later_reader |=
                 access == Access::Read && lock != Lock::Queued && other > stamp;
-        });
+        };
+        match on_keys {
+            Quick::Yes { .. } => cx.ledger.locks().conflicts_by_ranges(part, visit),
+            Quick::AskExactly => cx.ledger.locks().conflicts(part, visit),
+        }
         rivals
     }
 }

@@ -1,7 +1,7 @@
 //! Rows 1 and 2: from a part's arrival to our vote on it.
 //!
 //! A part is first [admitted](admission), which can only delay it or end in a no. Then the rules of
-//! `safety/vote_rules.rs` say what it gets, from what `lookup` finds. `fetching` has a reader look at the store for
+//! `safety/vote_rules.rs` say what it gets, from what `lookup` finds after `state/survey.rs`. `fetching` has a reader look at the store for
 //! that, and `waiting` queues it for a key.
 
 mod admission;
@@ -22,8 +22,9 @@ use crate::admit::{
 };
 use crate::context::{Context, Words};
 use crate::io::Event;
+use crate::safety::descriptor::Descriptor;
 use crate::safety::vote_rules::{self, Ballot, Lock, Ruling};
-use crate::state::Believed;
+use crate::state::{Believed, Quick, Survey};
 use crate::table::{Handle, Table};
 use lookup::Keys;
 pub(crate) use waiting::keep_place;
@@ -35,6 +36,7 @@ struct Case<'a> {
     header: &'a Header,
     part: &'a Arc<Part>,
     believed: Believed<'a>,
+    locks: Quick,
 }
 
 #[derive(Default)]
@@ -228,11 +230,8 @@ impl Voter {
             entry.pending.abstains = Some(Reason::NoRoom);
             table.set_lock(cx, handle, Lock::None);
         } else if cx.may_speak_of(stamp) {
-            judge(
-                cx,
-                table,
-                Case { handle, header: &header, part: &part, believed: Believed::default() },
-            );
+            let Survey { believed, locks } = Survey::default();
+            judge(cx, table, Case { handle, header: &header, part: &part, believed, locks });
         }
     }
 }
@@ -300,12 +299,17 @@ fn admit_and_rule(
     let validity = admission::validity(cx, &mut table[handle].pending, header, part)?;
     let eligible = vote_rules::eligible(&cx.charter, cx.me.shard, cx.closed(), header, validity)
         .map_err(Objection::Abort)?;
-    admission::admit(cx, table, case)?;
+    admission::admit(cx, case)?;
 
     // No quota counts what a reader has listed, so that is used only once.
     let fetching = &mut table[handle].pending.fetching;
     let words = Words { keys: fetching.words.keys, ranges: fetching.words.ranges.take() };
-    let case = Case { believed: fetching::believe(cx, &words, header, part), ..case };
+    let Survey { believed, locks } =
+        cx.survey(&words, (header.stamp(), part, &Descriptor::of(part)));
+    let case = Case { believed, locks, ..case };
+    admission::admit_to_keys(cx, table, case)?;
+
+    let fetching = &mut table[handle].pending.fetching;
     if fetching::must_wait(cx, fetching, (header, part), case.believed)? {
         return Ok(None);
     }

@@ -33,7 +33,7 @@ pub(super) fn review(
     rivals: &Rivals,
     ruling: &Ruling,
 ) -> Result<(), Objection> {
-    let Case { handle, header, part, believed } = case;
+    let Case { handle, header, part, believed, .. } = case;
     let is_behind_reader = *ruling == Ruling::BehindReader;
     if is_behind_reader || matches!(ruling, Ruling::Overtaken(_)) && rivals.has_later_reader {
         keep_place(cx, header, part, believed);
@@ -101,7 +101,7 @@ fn wake_queued_readers(cx: &Context, table: &mut Table, write: &Part) {
 pub(super) fn require_unswamped(
     cx: &mut Context,
     table: &mut Table,
-    Case { handle, header, part, believed }: Case,
+    Case { handle, header, part, believed, .. }: Case,
     locks: usize,
 ) -> Result<(), Objection> {
     if cx.policy.is_swamped(header.author(), &mut table[handle].pending.usage, locks) {

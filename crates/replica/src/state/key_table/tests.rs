@@ -1,8 +1,8 @@
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use ledgerline_protocol::{Contents, Timestamp, Write};
+use ledgerline_protocol::{Contents, Timestamp};
 
 use super::*;
 use crate::state::schema::Written;

@@ -22,6 +22,17 @@ fn are_believed_after(change: impl FnOnce(&mut Ledger<Map>)) -> [bool; 2] {
 }
 
 #[test]
+fn a_word_covers_any_number_of_claims_and_never_a_false_one() {
+    let (ledger, bill) = (Ledger::open(Map::default(), 0), Bill::new(0, None));
+    let version = |it| if it == 70 { Version::Written(Stamp::default()) } else { Version::Absent };
+    let reads = (0..100).map(|it| (format!("t/{it:02}").into(), version(it)));
+    let check = Check::new(Timestamp(0), reads.collect(), Vec::new());
+    let word = ledger.sealed_rows().look(check.claims(), &bill).unwrap();
+    let rest = ledger.believe_keys(word, check.claims()).rest(check.claims());
+    assert_eq!(Vec::from_iter(rest.map(|it| it.key.as_str())), ["t/06", "t/38", "t/70"]);
+}
+
+#[test]
 fn words_are_believed_until_rows_are_copied_or_writes_leave_memory() {
     assert_eq!(are_believed_after(|_| ()), [true; 2]);
     let row = Stored::Record { stamp: Stamp::default(), value: "copied".into() };
