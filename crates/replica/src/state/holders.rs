@@ -242,25 +242,21 @@ impl Holders {
     }
 
     /// Names the place of each of its items' locks, and says whether that has become void.
-    pub fn remove(
-        &mut self,
-        &Handle(holder): &Handle,
-        mut left: impl FnMut(&Self, u16, Place, bool),
-    ) {
+    pub fn remove(&mut self, &Handle(holder): &Handle, mut left: impl FnMut(u16, Place, bool)) {
         let Holder { part, mut shares, .. } = self.holders.remove(holder as usize);
         self.written.remove(holder);
         shares.sort_unstable();
         let mut shares = shares.into_iter().peekable();
         for item in 0..part.items.len() as u16 {
             let Some((_, number)) = shares.next_if(|(shared, _)| *shared == item) else {
-                left(self, item, Place::Alone { holder, item }, true);
+                left(item, Place::Alone { holder, item }, true);
                 continue;
             };
             let is_void = self.shared.get(number as usize).is_none_or(|shared| shared.users == 0);
             if is_void {
                 self.shared.try_remove(number as usize);
             }
-            left(self, item, Place::Shared(number), is_void);
+            left(item, Place::Shared(number), is_void);
         }
     }
 }

@@ -54,7 +54,7 @@ impl<'a> Known<'a> {
 impl KeyTable {
     /// Has it go by only 8 bits of each digest from now on, so that a test meets collisions.
     pub(super) fn narrow(&mut self) {
-        self.slots.narrow();
+        self.slots.narrow(Targets(&self.holders, &self.last_writes));
     }
 
     fn slot(&self, key: &str) -> Slot {
@@ -63,21 +63,27 @@ impl KeyTable {
 
     /// See [`warm`].
     pub fn warm<'a>(&self, keys: impl IntoIterator<Item = &'a Key>) {
-        let digests = Warming::from_iter(keys.into_iter().map(KeyDigest::of));
-        self.warm_slots(digests.into_iter());
+        self.warm_digests(&Warming::from_iter(keys.into_iter().map(KeyDigest::of)));
     }
 
-    /// The same, for a [release](Self::release).
-    pub fn warm_uses(&self, uses: &[Use]) {
-        self.warm_slots(uses.iter().map(|it| it.key));
-    }
-
-    fn warm_slots(&self, digests: impl Iterator<Item = KeyDigest>) {
-        let found = Warming::from_iter(digests.filter_map(|digest| self.slots.guess(digest)));
+    /// The slots, what they point to, and the keys that a lookup compares.
+    pub fn warm_digests(&self, digests: &[KeyDigest]) {
+        warm(digests.iter().map(|digest| self.slots.touch(*digest)));
+        let found = Warming::from_iter(digests.iter().filter_map(|it| self.slots.guess(*it)));
         warm(found.iter().map(|slot| {
             let last_write = self.last_writes.write_at(slot.last_write).map_or(0, LastWrite::touch);
             last_write ^ slot.locks.map_or(0, |it| self.holders.touch(it))
         }));
+        let keys =
+            found.iter().filter_map(|it| Targets(&self.holders, &self.last_writes).key_of(it));
+        warm(keys.map(|key| {
+            key.bytes().next().into_iter().chain(key.bytes().last()).map(usize::from).sum()
+        }));
+    }
+
+    /// The same, for a [release](Self::release).
+    pub fn warm_uses(&self, uses: &[Use]) {
+        warm(uses.iter().map(|it| self.slots.touch(it.key)));
     }
 
     /// The same, for a change to the locks of some parts.
@@ -157,13 +163,13 @@ impl KeyTable {
     /// It is told `about` each item: its key's digest, and any sealed write that it leaves there.
     fn leave(&mut self, handle: &Handle, about: impl Fn(usize) -> (KeyDigest, Option<Position>)) {
         let KeyTable { slots, holders, last_writes, .. } = self;
-        holders.remove(handle, |holders, item, place, is_void| {
+        holders.remove(handle, |item, place, is_void| {
             let (digest, write) = about(item.into());
-            if is_void || write.is_some() {
-                slots.change(digest, place, Targets(holders, last_writes), |slot| {
-                    slot.locks.take_if(|_| is_void);
-                    write.into_iter().for_each(|write| slot.follow(write, last_writes));
-                });
+            if (is_void || write.is_some())
+                && let Some(slot) = slots.with_locks_at(digest, place)
+            {
+                slot.locks.take_if(|_| is_void);
+                write.into_iter().for_each(|write| slot.follow(write, last_writes));
             }
         });
     }
