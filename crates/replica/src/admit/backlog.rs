@@ -13,6 +13,7 @@ use std::sync::Arc;
 use ledgerline_protocol::{Address, Header, MemberId, Part, ShardId, Stamp, Timestamp};
 
 use super::{quota_bytes, weight};
+use crate::safety::descriptor::Descriptor;
 use crate::safety::vote_rules::Validity;
 use crate::state::Word;
 
@@ -23,6 +24,8 @@ pub(crate) struct ScreenedPart {
     pub validity: Option<Validity>,
     /// What memory says of its rows, if it is valid.
     pub word: Option<Word>,
+    /// Likewise.
+    pub descriptor: Option<Box<Descriptor>>,
 }
 
 pub(crate) struct Waiting {

@@ -15,6 +15,7 @@ use super::signatures::{ArrivedBatch, SignatureChecks};
 use super::{Arrival, ArrivedRead, Content, Context, FoundRow, Inbox, RelayedDecide};
 use crate::admit::ScreenedPart;
 use crate::io::{Event, Store};
+use crate::safety::descriptor::Descriptor;
 use crate::safety::vote_rules::Validity;
 use crate::state::{Claims, SealedRows};
 
@@ -139,7 +140,8 @@ impl Screen {
     ) -> ScreenedPart {
         let validity = self.validity(from, header, part);
         let rows = rows.filter(|_| validity.as_ref().is_some_and(Validity::is_valid));
-        ScreenedPart { validity, word: rows.map(|rows| rows.glance(part.claims())) }
+        let descriptor = rows.is_some().then(|| Box::new(Descriptor::of(part)));
+        ScreenedPart { validity, word: rows.map(|rows| rows.glance(part.claims())), descriptor }
     }
 
     fn expect_shown(&mut self, peer: ReplicaId, message: &Peer) {

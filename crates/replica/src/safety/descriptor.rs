@@ -39,7 +39,7 @@ pub(crate) struct Use {
 #[derive(Debug)]
 pub(crate) struct Descriptor {
     /// One for each item, in their order.
-    uses: SmallVec<[Use; 8]>,
+    uses: SmallVec<[Use; 12]>,
 }
 
 impl Descriptor {
@@ -51,5 +51,9 @@ impl Descriptor {
 
     pub fn uses(&self) -> &[Use] {
         &self.uses
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = KeyDigest> {
+        self.uses.iter().map(|it| it.key)
     }
 }

@@ -159,7 +159,13 @@ mod tests {
             let scans = vec![Scan { range, version: Default::default() }];
             let scanner = Arc::new(Part::new(Contents { scans, ..Contents::default() }));
             let stamp = Stamp { ts: Timestamp(number), ..Stamp::default() };
-            locks.change(stamp, &scanner, &mut Handle::default(), Lock::None, Lock::Prepared);
+            locks.change(
+                stamp,
+                (&scanner, None),
+                &mut Handle::default(),
+                Lock::None,
+                Lock::Prepared,
+            );
         }
         for draw in 0..1_000 {
             let (part, mut met) = (part(FixedState::default().hash_one(draw)), Vec::new());
@@ -192,7 +198,7 @@ mod tests {
                 Lock::Committed => &[Lock::None],
             };
             let after = later[draw(2) as usize % later.len()];
-            locks.change(*stamp, part, handle, std::mem::replace(lock, after), after);
+            locks.change(*stamp, (part, None), handle, std::mem::replace(lock, after), after);
             held.retain(|(.., lock)| *lock != Lock::None);
 
             let uses = |key: &str| {

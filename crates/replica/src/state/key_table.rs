@@ -95,21 +95,25 @@ impl KeyTable {
         self.slot(key.as_str()).locks.map(|place| self.holders.at(place))
     }
 
-    /// Changes a part's lock to a different one.
+    /// Changes a part's lock to a different one. It comes with its descriptor, if that is at hand.
     pub fn change(
         &mut self,
         stamp: Stamp,
-        part: &Arc<Part>,
+        (part, descriptor): (&Arc<Part>, Option<&Descriptor>),
         handle: &mut Handle,
         before: Lock,
         after: Lock,
     ) {
+        let digest = |item: usize| {
+            descriptor
+                .map_or_else(|| KeyDigest::of(&part.items[item].key), |it| it.uses()[item].key)
+        };
         match before {
-            Lock::None => *handle = self.enter(stamp, part, after),
+            Lock::None => *handle = self.enter((stamp, part), after, digest),
             _ => self.holders.change(handle, after),
         }
         if after == Lock::None {
-            self.leave(handle, |item| (KeyDigest::of(&part.items[item].key), None));
+            self.leave(handle, |item| (digest(item), None));
         }
         self.change_ranges(stamp, part, after);
     }
@@ -149,12 +153,19 @@ impl KeyTable {
         }
     }
 
-    fn enter(&mut self, stamp: Stamp, part: &Arc<Part>, lock: Lock) -> Handle {
+    fn enter(
+        &mut self,
+        (stamp, part): (Stamp, &Arc<Part>),
+        lock: Lock,
+        digest: impl Fn(usize) -> KeyDigest,
+    ) -> Handle {
         let KeyTable { slots, holders, last_writes, .. } = self;
         let handle = holders.add(stamp, part, lock);
-        let descriptor = Descriptor::of(part);
-        for ((Item { key, .. }, used), item) in part.items.iter().zip(descriptor.uses()).zip(0..) {
-            let slot = slots.entry(Digested(key.as_str(), used.key), Targets(holders, last_writes));
+        for (Item { key, .. }, item) in part.items.iter().zip(0..) {
+            let slot = slots.entry(
+                Digested(key.as_str(), digest(usize::from(item))),
+                Targets(holders, last_writes),
+            );
             slot.locks = Some(holders.lock(&handle, item, slot.locks));
         }
         handle

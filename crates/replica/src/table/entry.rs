@@ -163,6 +163,7 @@ impl Entry {
     /// Frees the room of a part that holds no key. Should it commit after all, peers have it.
     pub fn drop_part(&mut self, cx: &mut Context) {
         assert_eq!(self.lock, Lock::None, "its locks are found by its part");
+        self.pending.descriptor = None;
         if self.part.take().is_some() {
             self.weigh(cx);
         }

@@ -134,7 +134,8 @@ impl Table {
         let entry = &mut self[handle];
         let (stamp, before) = (entry.stamp, std::mem::replace(&mut entry.lock, lock));
         let Some(part) = entry.part.as_ref().filter(|_| before != lock) else { return };
-        cx.ledger.locks_mut().change(stamp, part, &mut entry.locks, before, lock);
+        let described = (part, entry.pending.descriptor.as_deref());
+        cx.ledger.locks_mut().change(stamp, described, &mut entry.locks, before, lock);
         let epoch = cx.epoch_of(stamp);
         cx.ledger.debits_mut().note_lock((stamp.ts, epoch), part, before, lock);
         cx.gate.tenure.note_lock(stamp, part, lock);

@@ -9,6 +9,7 @@ use super::{Handle, Table};
 use crate::admit::{Ending, Usage};
 use crate::context::{Context, Words};
 use crate::io::Timer;
+use crate::safety::descriptor::Descriptor;
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Validity;
@@ -28,6 +29,7 @@ pub(crate) struct Pending {
     pub usage: Usage,
     /// Kept, since a part that has to wait is judged again and again.
     pub validity: Option<Validity>,
+    pub descriptor: Option<Box<Descriptor>>,
     pub fetching: Fetching,
     /// Whether its part has come in time for a vote, and whether it is still waiting for that.
     pub was_taken_in: bool,
@@ -45,7 +47,7 @@ pub(crate) struct Pending {
     /// Whether its author has asked for a no vote.
     pub is_withdrawn: bool,
     /// The last writer of a version that it read for which we have asked our peers.
-    pub awaited_writer: Option<Stamp>,
+    pub awaited_writer: Option<Box<Stamp>>,
     /// The other shards that have said yes.
     pub approvals: Approvals,
     pub ending: Ending,

@@ -12,6 +12,7 @@ pub(super) const WARMED_AT_ONCE: usize = 64;
 /// No quota has paid for warming, so it takes only so many of a part's keys, and of the parts that wait for a vote.
 const WARMED_ITEMS: usize = 16;
 const WARMED_VOTES: usize = 256;
+const WARMED_KEYS: usize = WARMED_ITEMS * WARMED_VOTES;
 
 /// Of fields that lie all over it.
 fn touch_entry(entry: &Entry) -> usize {
@@ -46,7 +47,10 @@ impl Table {
         let entries = self.warm_entries(due.take(WARMED_VOTES));
         warm_headers(&entries);
         warm_parts(&entries);
-        cx.ledger.locks().warm(items(&entries).map(|item| &item.key));
+        let described = entries.iter().flat_map(|entry| &entry.pending.descriptor);
+        warm(described.clone().map(|it| it.uses().len()));
+        let digests = described.flat_map(|it| it.keys()).take(WARMED_KEYS);
+        cx.ledger.locks().warm_digests(&Warming::from_iter(digests));
         let unseen = entries.iter().filter(|entry| entry.pending.fetching.words.keys.is_none());
         let claims =
             unseen.flat_map(|entry| &entry.part).flat_map(|it| it.claims().take(WARMED_ITEMS));

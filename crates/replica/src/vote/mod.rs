@@ -24,8 +24,8 @@ use crate::context::{Context, Words};
 use crate::io::Event;
 use crate::safety::descriptor::Descriptor;
 use crate::safety::vote_rules::{self, Ballot, Lock, Ruling};
-use crate::state::{Believed, Quick, Survey};
-use crate::table::{Handle, Table};
+use crate::state::{Believed, Quick, Survey, Warming};
+use crate::table::{Handle, Pending, Table};
 use lookup::Keys;
 pub(crate) use waiting::keep_place;
 
@@ -116,7 +116,7 @@ pub(crate) fn take_part(
     let pending = &mut table[handle].pending;
     (pending.usage, pending.validity) = (usage, screened.validity);
     (pending.was_taken_in, pending.is_unvoted) = (true, true);
-    pending.fetching.words.keys = screened.word;
+    (pending.fetching.words.keys, pending.descriptor) = (screened.word, screened.descriptor);
     fetching::begin_early(cx, &mut pending.fetching, header, &part);
     table.to_vote.insert(header.stamp());
     Ok(Some(handle))
@@ -271,7 +271,7 @@ fn judge(cx: &mut Context, table: &mut Table, case: Case) {
             cx.events.note(Event::Behind);
             abstain(cx, table, handle);
             table.wait_for(writer, header.stamp());
-            if table[handle].pending.awaited_writer.replace(writer) != Some(writer) {
+            if table[handle].pending.awaited_writer.replace(writer.into()) != Some(writer.into()) {
                 table.cited.push((writer, header.author()));
             }
         }
@@ -302,10 +302,10 @@ fn admit_and_rule(
     admission::admit(cx, case)?;
 
     // No quota counts what a reader has listed, so that is used only once.
-    let fetching = &mut table[handle].pending.fetching;
+    let Pending { fetching, descriptor, .. } = &mut table[handle].pending;
     let words = Words { keys: fetching.words.keys, ranges: fetching.words.ranges.take() };
-    let Survey { believed, locks } =
-        cx.survey(&words, (header.stamp(), part, &Descriptor::of(part)));
+    let descriptor = descriptor.get_or_insert_with(|| describe(cx, part));
+    let Survey { believed, locks } = cx.survey(&words, (header.stamp(), part, descriptor));
     let case = Case { believed, locks, ..case };
     admission::admit_to_keys(cx, table, case)?;
 
@@ -323,6 +323,13 @@ fn admit_and_rule(
     let rivals = keys.rivals;
     waiting::review(cx, table, case, &rivals, &ruling)?;
     Ok(Some(ruling))
+}
+
+/// For a part that was not screened, and so may not have been warmed either.
+fn describe(cx: &Context, part: &Part) -> Box<Descriptor> {
+    let descriptor = Box::new(Descriptor::of(part));
+    cx.ledger.locks().warm_digests(&Warming::from_iter(descriptor.keys()));
+    descriptor
 }
 
 /// Whether the version that `writer` wrote may yet reach us. If not, it is old or made up.

@@ -14,12 +14,12 @@ fn deleter(key: &Key) -> Arc<Part> {
 
 fn lock(table: &mut KeyTable, key: &Key) -> Handle {
     let mut handle = Handle::default();
-    table.change(Stamp::default(), &deleter(key), &mut handle, Lock::None, Lock::Prepared);
+    table.change(Stamp::default(), (&deleter(key), None), &mut handle, Lock::None, Lock::Prepared);
     handle
 }
 
 fn unlock(table: &mut KeyTable, key: &Key, mut handle: Handle) {
-    table.change(Stamp::default(), &deleter(key), &mut handle, Lock::Prepared, Lock::None);
+    table.change(Stamp::default(), (&deleter(key), None), &mut handle, Lock::Prepared, Lock::None);
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn a_release_leaves_what_unlocking_each_part_and_noting_each_write_would() {
                 write(step.saturating_sub(draw(201, 30))),
             );
             let mut handle = Handle::default();
-            table.change(stamp(step), &part, &mut handle, Lock::None, Lock::Committed);
+            table.change(stamp(step), (&part, None), &mut handle, Lock::None, Lock::Committed);
             handle
         });
         held.push((step, part, handles));
@@ -145,7 +145,7 @@ fn a_release_leaves_what_unlocking_each_part_and_noting_each_write_would() {
         let first = release.epoch().map(|_| released.add_writes(&release));
         for (commit, (ts, part, [one, mut other])) in slice.into_iter().enumerate() {
             released.release((stamp(ts), &part, &one), release.uses(commit, commit + 1), first);
-            unlocked.change(stamp(ts), &part, &mut other, Lock::Committed, Lock::None);
+            unlocked.change(stamp(ts), (&part, None), &mut other, Lock::Committed, Lock::None);
         }
         lasts.iter().for_each(|(key, (_, write))| unlocked.note_write(key, *write));
         for key in &keys {

@@ -25,7 +25,7 @@ fn ledger_with(locks: &[(u64, Option<Write>, Lock)]) -> Ledger<Map> {
     let mut ledger = Ledger::open(Map::default(), 0);
     for (ts, write, lock) in locks {
         let part = part(Item::new(KEY, None, write.clone()));
-        ledger.keys.change(at(*ts), &part, &mut Handle::default(), Lock::None, *lock);
+        ledger.keys.change(at(*ts), (&part, None), &mut Handle::default(), Lock::None, *lock);
     }
     ledger
 }

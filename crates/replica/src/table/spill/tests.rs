@@ -64,7 +64,13 @@ impl Model {
     fn commit(&mut self, stamp: Stamp, part: Arc<Part>) {
         self.ledger.note_commit(stamp, &part);
         let mut handle = Handle::default();
-        self.ledger.locks_mut().change(stamp, &part, &mut handle, Lock::None, Lock::Committed);
+        self.ledger.locks_mut().change(
+            stamp,
+            (&part, None),
+            &mut handle,
+            Lock::None,
+            Lock::Committed,
+        );
         self.unsealed.insert(stamp, (part, Some(handle)));
     }
 
@@ -73,13 +79,19 @@ impl Model {
         let (ledger, (part, lock)) = (&mut self.ledger, self.unsealed.get_mut(&stamp).unwrap());
         let rows = write_rows(stamp, part);
         if let Some(mut handle) = lock.take() {
-            ledger.locks_mut().change(stamp, part, &mut handle, Lock::Committed, Lock::None);
+            ledger.locks_mut().change(
+                stamp,
+                (part, None),
+                &mut handle,
+                Lock::Committed,
+                Lock::None,
+            );
             part.writes().for_each(|(key, _)| ledger.note_spilled_write(key));
             ledger.write_spilled(Epoch(1), &rows.collect());
         } else {
             ledger.delete_scratch(&rows.collect());
             let handle = lock.insert(Handle::default());
-            ledger.locks_mut().change(stamp, part, handle, Lock::None, Lock::Committed);
+            ledger.locks_mut().change(stamp, (part, None), handle, Lock::None, Lock::Committed);
         }
     }
 
@@ -96,7 +108,7 @@ impl Model {
         }
         self.ledger.write(vec![Change::Rows(rows)]);
         let locks = self.ledger.locks_mut();
-        locks.change(stamp, &part, &mut lock.unwrap(), Lock::Committed, Lock::None);
+        locks.change(stamp, (&part, None), &mut lock.unwrap(), Lock::Committed, Lock::None);
         if self.spilled().next().is_none() {
             self.ledger.clear_spill();
         }
