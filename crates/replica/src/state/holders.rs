@@ -56,7 +56,10 @@ impl SharedKey {
         let OfOneKind { newest_committed, undecided } = &mut self.locks[item.access() as usize];
         match before {
             Lock::None => self.users += 1,
-            Lock::Queued | Lock::Prepared => undecided.retain(|(other, _)| *other != stamp),
+            Lock::Queued | Lock::Prepared => {
+                let place = undecided.iter().position(|(other, _)| *other == stamp);
+                undecided.remove(place.expect("it has a lock here"));
+            }
             Lock::Committed => drop(newest_committed.take_if(|newest| *newest == stamp)),
         }
         match after {

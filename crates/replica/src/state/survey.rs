@@ -86,22 +86,24 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// Whether a claim is surely true, and its key shows its last sealed write.
     fn is_current(&self, claim: Claim, known: Known, store_agrees: bool) -> bool {
-        match (claim.read, known.newest_write()) {
-            (None, _) => self.counter_shows(claim.key, known),
-            (Some(read), None) => store_agrees && self.is_still(claim.key, read, known),
-            (Some(read), Some((stamp, write))) => {
-                self.note_work(KEY_WORK_BYTES);
-                let has_read_it = match write {
-                    Write::Put(value) => read == Version::Written(stamp) && !claim.misquotes(value),
-                    Write::Delete => read == Version::Absent,
-                    Write::Add(_) => false,
-                };
-                has_read_it
-                    && known.last.is_none_or(|last| last.is_replaced_by(stamp, write))
-                    && self.is_behind_memory()
-                    && !self.may_have_spilled(claim.key)
-            }
-        }
+        let Some(read) = claim.read else { return self.counter_shows(claim.key, known) };
+        store_agrees && self.is_still(claim.key, read, known)
+            || self.is_unsealed(claim, read, known)
+    }
+
+    /// Whether a claim has `read` the newest write in memory, and no later one can be anywhere else.
+    fn is_unsealed(&self, claim: Claim, read: Version, known: Known) -> bool {
+        let Some((stamp, write)) = known.newest_write() else { return false };
+        self.note_work(KEY_WORK_BYTES);
+        let has_read_it = match write {
+            Write::Put(value) => read == Version::Written(stamp) && !claim.misquotes(value),
+            Write::Delete => read == Version::Absent,
+            Write::Add(_) => false,
+        };
+        has_read_it
+            && known.last.is_none_or(|last| last.is_replaced_by(stamp, write))
+            && self.is_behind_memory()
+            && !self.may_have_spilled(claim.key)
     }
 
     /// An add reads nothing. But its row must be at hand, and have the last add that was sealed.
