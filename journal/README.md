@@ -111,6 +111,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [The scan in each ruling](the-scan-in-each-ruling.md)
 - [What a transaction need not ask, send or write](needless-work.md)
 - [Which calls run twice, and which are never saved](second-attempts.md)
+- [Excerpts: one batch for all of a patient's hospitals](excerpts.md)
 - [Optimising the programs as a whole](build-settings.md)
 - [Tapes: one replica's input, replayed](tapes.md), with a study of a272ed92 and a profile by stage
 

@@ -51,7 +51,7 @@ The gain is not established by so few runs. The round trips are counted by `a_ru
 
 ## What is left
 
-- **Batches across hospitals** need parts that can be shown without the other rulings in them. That changes the protocol.
+- **Batches across hospitals** need parts that can be shown without the other rulings in them. They now have [excerpts](excerpts.md).
 - **Not writing the deductible** once it is met would end the queue. But that write is what keeps two rulings from passing each other,
   which the check for duplicates relies on, so each would first need another guard.
 - **Codes of five characters,** as CPT's are, would give each service its own key. That changes the workload, so we left it.

@@ -16,4 +16,6 @@ common case too. Sending the batch at each change of hospital, as the first fix 
 **Cost.** One patient's rulings take a commit for each hospital. Another hospital's void that lands during a ruling
 gives its deductible back only at the next. That was not measured.
 
+**Since then,** level 3 has [excerpts](../excerpts.md), and neither cost. This fix had also missed [the deductible's record](585-deductible-names-hospitals.md).
+
 **Test.** `a_rulings_parts_show_no_other_hospitals_claim`.

@@ -497,3 +497,4 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [565. Ending a plan that was not found said "saved", and dropped its last day](565-ending-an-unknown-plan.md)
 - [566. Beside hostile members' uneven parts, a call can still be shed two seconds after a surge](566-shed-after-a-surge.md) (**open**)
 - [567. A crowd's partial stalls can hold a writer up for over a fifth of the time](567-partial-stalls.md) (**open**)
+- [585. A ruling's parts named the other hospitals that had met its deductible](585-deductible-names-hospitals.md) (**open** below level 3)

@@ -82,6 +82,9 @@ class Proof:
     @property
     def writes(self) -> dict[str, bytes | int | None] | None:
         """If there are parts: each value put, each amount added, and `None` for each delete."""
+    @property
+    def is_excerpt(self) -> bool:
+        """Whether the parts are excerpts. The transaction may then have written any keys besides `writes`."""
     def __bytes__(self) -> bytes: ...
 
 def freeze(

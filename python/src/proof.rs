@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use ledgerline_protocol as protocol;
-use ledgerline_protocol::{Submission, Timestamp, Verified, Verifier, decode, encode};
+use ledgerline_protocol::{Disclosure, Timestamp, Verified, Verifier, decode, encode};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
@@ -41,11 +41,11 @@ impl Charter {
 #[pyclass(module = "ledgerline", frozen)]
 pub struct Proof {
     proof: Verified<protocol::Proof>,
-    parts: Option<Submission>,
+    parts: Option<Disclosure>,
 }
 
 impl Proof {
-    pub fn with_parts(proof: Verified<protocol::Proof>, parts: Submission) -> Proof {
+    pub fn with_parts(proof: Verified<protocol::Proof>, parts: Disclosure) -> Proof {
         Proof { proof, parts: Some(parts) }
     }
 }
@@ -97,7 +97,7 @@ impl Proof {
     fn writes(&self, py: Python<'_>) -> PyResult<Option<Py<PyDict>>> {
         let Some(submission) = &self.parts else { return Ok(None) };
         let writes = PyDict::new(py);
-        for (key, write) in submission.parts.iter().flat_map(|(_, part)| part.writes()) {
+        for (key, write) in submission.writes() {
             match write {
                 protocol::Write::Put(value) => writes.set_item(key.as_str(), &value[..]),
                 protocol::Write::Delete => writes.set_item(key.as_str(), py.None()),
@@ -105,6 +105,11 @@ impl Proof {
             }?;
         }
         Ok(Some(writes.unbind()))
+    }
+
+    #[getter]
+    fn is_excerpt(&self) -> bool {
+        self.parts.as_ref().is_some_and(Disclosure::is_excerpt)
     }
 
     fn __bytes__(&self) -> Vec<u8> {
@@ -129,10 +134,8 @@ pub fn verify(
         let mut verifier = Verifier::new(charter.0.clone(), rand::random());
         let proof = proof.verify(&mut verifier).map_err(|invalid| invalid.to_string())?;
         let Some(parts) = parts else { return Ok(proof.into()) };
-        match decode::<Submission>(parts) {
-            Ok(parts) if parts.header == proof.header && parts.is_whole() => {
-                Ok(Proof::with_parts(proof, parts))
-            }
+        match decode::<Disclosure>(parts) {
+            Ok(parts) if parts.is_of(&proof.header) => Ok(Proof::with_parts(proof, parts)),
             _ => Err("the parts are not the ones that were committed".to_owned()),
         }
     };

@@ -13,7 +13,7 @@ use ledgerline_client::decrypt_parts;
 use ledgerline_client::secrecy::{Keyring, Secret};
 use ledgerline_gateway::json::{Base64, Lie, Verdict};
 use ledgerline_protocol::{
-    Charter, Contradiction, Header, Key, Proof, ProofKind, Submission, Verifier, Write, decode,
+    Charter, Contradiction, Disclosure, Header, Key, Proof, ProofKind, Verifier, Write, decode,
     limits,
 };
 use ledgerline_transport::{read_charter, read_key};
@@ -119,10 +119,10 @@ fn check_proof(
         }
         None => read(path, "set of parts", charter),
     });
-    let parts: Option<Submission> = parts.transpose()?;
+    let parts: Option<Disclosure> = parts.transpose()?;
     if let Some(parts) = &parts {
         ensure!(parts.header == proof.header, "the parts are of another transaction");
-        ensure!(parts.is_whole(), "the parts are not the ones that were committed");
+        ensure!(parts.is_of(&proof.header), "the parts are not the ones that were committed");
     }
     let opened = arguments.open.as_ref().zip(parts.as_ref());
     let opened = opened.map(|(secret, parts)| open(parts, secret, application)).transpose()?;
@@ -143,11 +143,11 @@ fn check_proof(
 }
 
 fn open(
-    parts: &Submission,
+    parts: &Disclosure,
     secret: &Secret,
     application: &dyn Application,
 ) -> anyhow::Result<(Key, Vec<u8>)> {
-    let opened = parts.parts.iter().flat_map(|(_, part)| part.writes()).find_map(|(key, write)| {
+    let opened = parts.writes().find_map(|(key, write)| {
         let Write::Put(value) = write else { return None };
         Some((key.clone(), application.open_with(secret, key, value)?))
     });
@@ -159,7 +159,7 @@ fn decrypt(
     header: &Header,
     key: &Path,
     keyring: &Keyring,
-) -> anyhow::Result<Submission> {
+) -> anyhow::Result<Disclosure> {
     let parts = decrypt_parts(&read_key(key)?.parts_key(), keyring, header, parts);
     Ok(decode(&parts.context("that key did not encrypt these parts, for this transaction")?)?)
 }

@@ -4,7 +4,7 @@ use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use futures::future::try_join_all;
 use ledgerline_client::{
-    Charter, Error, Key, Options, Proof, Submission, Transaction, Verified, limits,
+    Charter, Disclosure, Error, Key, Options, Proof, Transaction, Verified, limits,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -112,7 +112,7 @@ impl Saved {
     pub fn new(
         charter: &Charter,
         proof: Option<&Verified<Proof>>,
-        parts: Option<&Submission>,
+        parts: Option<&Disclosure>,
     ) -> Saved {
         let transaction = proof.map(|proof| Committed::new(charter, proof));
         Saved { repeated: parts.is_none(), transaction, parts: parts.map(parts_for_caller) }

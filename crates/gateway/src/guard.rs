@@ -11,7 +11,7 @@ use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
-use ledgerline_client::{Error, Outage, Submission, on_behalf_of};
+use ledgerline_client::{Disclosure, Error, Outage, on_behalf_of};
 use ledgerline_protocol::PartsKey;
 
 use crate::access_log::{self, Event, Visit};
@@ -147,7 +147,7 @@ pub fn caller_may_read() -> bool {
 
 /// Parts quote what the rules consulted, and have the other writes of their batch. They are also the
 /// member's only copy, so a caller that may not read is given them encrypted.
-pub(crate) fn parts_for_caller(parts: &Submission) -> Base64 {
+pub(crate) fn parts_for_caller(parts: &Disclosure) -> Base64 {
     let key = PARTS_KEY.try_with(Option::clone).ok().flatten();
     key.map_or_else(|| Base64::of(parts), |key| Base64(key.encrypt(parts)))
 }

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use ledgerline_client::{
-    Charter, Client, Entry, Header, Key, Proof, Submission, Verified, decrypt_parts,
+    Charter, Client, Disclosure, Entry, Header, Key, Proof, Verified, decrypt_parts,
 };
 use ledgerline_protocol::{ShardProof, Verifier, Write, decode};
 use serde::{Deserialize, Serialize};
@@ -170,6 +170,9 @@ pub struct Verdict {
     /// What the parts prove that it wrote.
     #[serde(skip_serializing_if = "Option::is_none")]
     writes: Option<Vec<Written>>,
+    /// It is there, and true, if the parts are excerpts. The transaction may then have written any other keys too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    excerpt: Option<bool>,
     /// The parts as anyone can check them, if they were given encrypted.
     #[serde(skip_serializing_if = "Option::is_none")]
     parts: Option<Base64>,
@@ -206,9 +209,9 @@ impl Exhibit {
             |it: &Base64| decrypt_parts(&shared.parts_key, keys.keyring(), &proof.header, &it.0);
         let decrypted = self.parts.as_ref().and_then(decrypt).map(Base64);
         let parts = decrypted.as_ref().or(self.parts.as_ref()).map(|parts| {
-            decode::<Submission>(&parts.0)
+            decode::<Disclosure>(&parts.0)
                 .ok()
-                .filter(|submission| submission.header == proof.header && submission.is_whole())
+                .filter(|submission| submission.is_of(&proof.header))
                 .ok_or("the parts are not the ones that were committed")
         });
         let verdict = Verdict::valid(verifier.charter(), &proof, parts.transpose()?.as_ref());
@@ -221,10 +224,17 @@ impl Verdict {
     pub fn valid(
         charter: &Charter,
         proof: &Verified<Proof>,
-        parts: Option<&Submission>,
+        parts: Option<&Disclosure>,
     ) -> Verdict {
         let transaction = Some(Committed::new(charter, proof));
-        Verdict { valid: true, transaction, writes: parts.map(writes_in), ..Verdict::default() }
+        let excerpt = parts.is_some_and(Disclosure::is_excerpt).then_some(true);
+        Verdict {
+            valid: true,
+            transaction,
+            writes: parts.map(writes_in),
+            excerpt,
+            ..Verdict::default()
+        }
     }
 
     pub fn with_parts(self, parts: Option<Base64>) -> Verdict {
@@ -236,11 +246,11 @@ impl Verdict {
     }
 }
 
-fn writes_in(submission: &Submission) -> Vec<Written> {
+fn writes_in(submission: &Disclosure) -> Vec<Written> {
     let written = |(key, write): (&Key, &Write)| match write {
         Write::Put(value) => Written::Put { key: key.to_string(), value: value.into() },
         Write::Delete => Written::Delete { key: key.to_string() },
         Write::Add(amount) => Written::Add { key: key.to_string(), amount: *amount },
     };
-    submission.parts.iter().flat_map(|(_, part)| part.writes()).map(written).collect()
+    submission.writes().map(written).collect()
 }

@@ -25,14 +25,16 @@ pub struct Draft {
     pub scans: Vec<Scan>,
     /// For each index that it has listed, across how many shards. Its author must see that there are no others.
     pub listed_across: BTreeSet<usize>,
+    /// See [`Contents::is_itemised`].
+    pub is_itemised: bool,
 }
 
 /// A transaction as only its author has it: the header with every part.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Submission {
+pub struct Submission<P = Arc<Part>> {
     pub header: Header,
     /// In the order of the header's shards.
-    pub parts: Vec<(ShardId, Arc<Part>)>,
+    pub parts: Vec<(ShardId, P)>,
 }
 
 impl Draft {
@@ -172,8 +174,8 @@ impl Draft {
             let items = rehearsal.items(shard, shards.first() == Some(&shard));
             let scans =
                 self.scans.iter().filter(is_here).map(|it| it.stored(charter, shard)).collect();
-            let contents =
-                Contents { salt: salt(Some(shard)), items, scans, shared: shared.clone() };
+            let (salt, is_itemised) = (salt(Some(shard)), self.is_itemised);
+            let contents = Contents { salt, is_itemised, items, scans, shared: shared.clone() };
             (shard, Arc::new(Part::new(contents)))
         };
         let parts: Vec<_> = shards.iter().map(part).collect();

@@ -44,7 +44,12 @@ pub fn decode_stored<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError
 /// Reads the count that a list begins with, and fails if it is over `most`.
 #[inline]
 pub(crate) fn count_up_to(most: usize, reader: &mut impl Read) -> io::Result<usize> {
-    let count = u32::deserialize_reader(reader)? as usize;
+    within(most, u32::deserialize_reader(reader)?)
+}
+
+#[inline]
+pub(crate) fn within(most: usize, count: u32) -> io::Result<usize> {
+    let count = count as usize;
     let too_long = || io::Error::new(io::ErrorKind::InvalidData, "too many items in a list");
     (count <= most).then_some(count).ok_or_else(too_long)
 }
@@ -54,7 +59,14 @@ pub(crate) fn count_up_to(most: usize, reader: &mut impl Read) -> io::Result<usi
 pub(crate) fn at_most<const MOST: usize, T: BorshDeserialize>(
     reader: &mut impl Read,
 ) -> io::Result<Vec<T>> {
-    let count = count_up_to(MOST, reader)?;
+    list_of(count_up_to(MOST, reader)?, reader)
+}
+
+/// Decodes the entries of a list whose `count` has been read already.
+pub(crate) fn list_of<T: BorshDeserialize>(
+    count: usize,
+    reader: &mut impl Read,
+) -> io::Result<Vec<T>> {
     // A count is only a claim, and must not cost much more than its four bytes.
     let mut list = Vec::with_capacity(count.min(limits::PART_ITEMS));
     for _ in 0..count {

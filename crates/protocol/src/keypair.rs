@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 use zeroize::Zeroizing;
 
-use crate::{Digest, Hasher, Header, Submission, encode};
+use crate::{Digest, Disclosure, Hasher, Header, encode};
 
 /// An Ed25519 public key, by which a party is known.
 #[derive(
@@ -220,7 +220,7 @@ impl PartsKey {
         PartsKey(LessSafeKey::new(key))
     }
 
-    pub fn encrypt(&self, parts: &Submission) -> Vec<u8> {
+    pub fn encrypt(&self, parts: &Disclosure) -> Vec<u8> {
         let mut bytes = encode(parts);
         let sealed =
             self.0.seal_in_place_append_tag(nonce(&parts.header), Aad::empty(), &mut bytes);

@@ -10,6 +10,7 @@ mod charter;
 mod check;
 mod commits;
 mod contradiction;
+mod disclosure;
 mod draft;
 mod ed25519;
 mod encoding;
@@ -62,6 +63,7 @@ pub use charter::{
 pub use check::{Check, Finding, Pause};
 pub use commits::{CommitsPage, CommitsQuery, SharedCommit};
 pub use contradiction::Contradiction;
+pub use disclosure::{Disclosed, Disclosure, Excerpt};
 pub use draft::{Built, Draft, Submission};
 pub use ed25519::Ed25519;
 pub use encoding::{DecodeError, WIRE_VERSION, decode, decode_counting, decode_stored, encode};

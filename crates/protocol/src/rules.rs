@@ -135,6 +135,7 @@ impl Part {
             && self.quotes().all(|quote| quote.len() <= limits::FIELD_BYTES)
             && self.bytes() <= limits::PART_BYTES;
         require(small, Violation::TooLarge)?;
+        require(self.may_exist(charter, header.ts()), Violation::Malformed)?;
         require(!self.items.is_empty() || !self.scans.is_empty(), Violation::Malformed)?;
         require(self.items.is_sorted_by(|a, b| a.key < b.key), Violation::Malformed)?;
 

@@ -181,6 +181,10 @@ impl Header {
         self.shards().any(|touched| touched == shard)
     }
 
+    pub(crate) fn parts(&self) -> &[(ShardId, Digest)] {
+        &self.0.0.parts
+    }
+
     /// Whether `part` is the one that this header names for `shard`.
     pub fn names(&self, shard: ShardId, part: &Part) -> bool {
         self.0.0.parts.contains(&(shard, part.digest()))

@@ -1,5 +1,6 @@
 //! Harbor's operations in the client library.
 
+mod excerpts;
 mod nesting;
 mod paying;
 mod rights;

@@ -1,9 +1,7 @@
 //! Harbor's operations as pieces of a transaction.
 
-use futures::future::{join_all, try_join_all};
-use ledgerline_harbor::{
-    self as harbor, Accept, ClaimId, Correct, FeeSchedule, Line, Offer, Operation, Refund, Submit,
-};
+use futures::future::try_join_all;
+use ledgerline_harbor::{self as harbor, ClaimId, Correct, Line, Operation, Refund, Submit};
 
 use super::*;
 use crate::exchange::typed;
@@ -89,34 +87,4 @@ async fn one_that_an_earlier_release_saved_as_it_was_typed_is_still_known() {
     rule(borsh::to_vec(&(harbor::Adjudicate::NAME, ruling)).unwrap()).await.unwrap();
     let repeat = rule(ruling.request()).await;
     assert!(matches!(repeat, Err(harbor::Error::Ledger(Error::AlreadySaved { .. }))));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_rulings_parts_show_no_other_hospitals_claim() {
-    let cluster = start(1);
-    let exchange = Exchange::open(&cluster).await;
-    let Exchange { insurer, hospital, other_hospital, .. } = &exchange;
-    let hospital_of = |id: u64| if id.is_multiple_of(2) { hospital } else { other_hospital };
-    let claim =
-        |id| ClaimId { provider: hospital_of(id).name().into(), ..exchange.claim("r0", "ada", id) };
-    let (contract, schedule) =
-        (claim(1).contract(), FeeSchedule { fees: [(PROCEDURE.into(), 100)].into() });
-    save(insurer, Offer { contract: contract.clone(), schedule, days: Default::default() })
-        .await
-        .unwrap();
-    save(other_hospital, Accept { contract, offer: None }).await.unwrap();
-    exchange.cover(&claim(0).coverage(), true, 900_000).await;
-    try_join_all((0..12).map(|id| save(hospital_of(id), submit(&claim(id))))).await.unwrap();
-
-    let rule = async |id| {
-        let ruling = &adjudicate(&claim(id));
-        let options = Options { batch_on: ruling.batch_key(insurer), ..patient() };
-        let work = |it: Transaction| async move { ruling.run(&it).await };
-        let saved = insurer.transact_with(options, work).await.unwrap();
-        let items = saved.expect_commit().submission.parts.iter().flat_map(|it| &it.1.items);
-        let shown = Vec::from_iter(items.filter_map(|item| ClaimId::from_key(&item.key)));
-        assert!(!shown.is_empty() && shown.iter().all(|it| it.provider == hospital_of(id).name()));
-        saved.expect_commit().calls
-    };
-    assert!(join_all((0..12).map(rule)).await.into_iter().any(|calls| calls > 1));
 }

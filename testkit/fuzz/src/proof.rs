@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::sync::LazyLock;
 
-use ledgerline_protocol::{Contradiction, Header, Proof, Submission, Verifier, decode, encode};
+use ledgerline_protocol::{Contradiction, Disclosure, Header, Proof, Verifier, decode, encode};
 use ledgerline_samples::{contradiction, payment, proofs, verifier};
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -29,9 +29,9 @@ fn as_proof(input: &[u8]) -> bool {
 }
 
 fn as_parts(input: &[u8]) -> bool {
-    let Ok(parts) = decode::<Submission>(input) else { return false };
-    let matches = parts.is_whole() && parts.header == *payment_header();
-    assert!(!matches || parts == payment(), "forged parts");
+    let Ok(parts) = decode::<Disclosure>(input) else { return false };
+    let matches = parts.is_of(payment_header());
+    assert!(!matches || parts == Disclosure::least_of(&payment()), "forged parts");
     matches
 }
 

@@ -3,7 +3,9 @@
 use std::fs;
 use std::process::{Command, Output};
 
-use ledgerline_protocol::{Charter, Draft, MemberTerms, ShardId, Submission, Write, encode};
+use ledgerline_protocol::{
+    Charter, Disclosure, Draft, MemberTerms, ShardId, Submission, Write, encode,
+};
 use ledgerline_samples::{
     INSURER, amendment, build, charter, contradiction, key, next_terms, payment, proofs, proposal,
     terms,
@@ -58,6 +60,22 @@ The parts are the ones that were committed.
         payment().header.id()
     );
     assert_eq!(said(output), expected);
+}
+
+#[test]
+fn it_says_that_an_excerpt_is_not_all_that_was_written() {
+    let (own, other) = ("note/r0/m0/own".into(), "note/r1/m0/other".into());
+    let writes = [&own, &other].map(|key| (Clone::clone(key), Write::Delete)).into();
+    let sent = build(INSURER, &Draft { writes, is_itemised: true, ..Draft::default() });
+    let mut excerpt = Disclosure::least_of(&sent);
+    excerpt.show(&sent, &[&own].into());
+    let files =
+        [("proof", encode(&ledgerline_samples::proof(&sent.header))), ("parts", encode(&excerpt))];
+    let end =
+        "and not what else it did.\n  In shard 0 (region r0), it\n    deleted note/r0/m0/own\n";
+    assert!(said(verify("proof --parts parts", &files)).ends_with(end));
+    let end = r#""writes":[{"op":"delete","key":"note/r0/m0/own"}],"excerpt":true}"#;
+    assert!(said(verify("proof --parts parts --json", &files)).trim_end().ends_with(end));
 }
 
 #[test]

@@ -172,10 +172,20 @@ impl Transaction {
         self.take(key.into(), Step::Write(Write::Add(amount)));
     }
 
-    /// Says that this transaction's parts may have to be shown to `party`. It then shares a
-    /// [batch](crate::Options::batch_on) only with calls that have named the same parties.
+    /// Says that this transaction's parts may have to be shown to `party`. If it shares a
+    /// [batch](crate::Options::batch_on) with calls that have named other parties, it is given only excerpts, with its
+    /// own keys. Below level 3 it shares none with them.
     pub fn concerns(&self, party: &str) {
-        self.view.rw_set().parties.insert(party.into());
+        self.view.rw_set().audience.add(party);
+    }
+
+    /// Says that what it writes to `key` tells of `party`. If it has said that it [concerns](Self::concerns) only
+    /// others, it is given excerpts without that key. Below level 3 there are none, and the parts are whole.
+    pub fn mentions(&self, key: &Key, party: &str) {
+        let (link, audience) = (self.client.link(), &mut self.view.rw_set().audience);
+        if audience.excludes(party) && link.has_excerpts(link.now()) {
+            audience.withhold(key.clone());
+        }
     }
 
     /// Whether it has an idempotency key, which stands for this [request](crate::Options::request).

@@ -41,7 +41,7 @@ impl Batch {
     }
 
     pub fn concerns_others(&self, call: &ReadWriteSet) -> bool {
-        self.calls > 0 && self.rw_set.parties != call.parties
+        self.calls > 0 && !self.rw_set.audience.has_parties_of(&call.audience)
     }
 
     pub fn added_to(&self, account: &Key) -> i64 {
@@ -73,7 +73,6 @@ impl Batch {
             && self.rw_set.scans.len() + new_scans.len() <= limits::PART_SCANS;
         if !fits
             || !call.presumed.is_empty()
-            || self.concerns_others(call)
             || !self.agrees_with(call)
             || self.is_hidden_from(call)
         {
@@ -82,7 +81,7 @@ impl Batch {
         (self.keys, self.bytes) = (keys, self.bytes + bytes);
         (self.calls, self.room) = (self.calls + 1, self.room.min(room));
         let all = Arc::make_mut(&mut self.rw_set);
-        all.parties.clone_from(&call.parties);
+        all.audience.join(call, self.calls == 1);
         all.aside.extend(call.aside.clone());
         all.balances.extend(call.balances.clone());
         all.seen.extend(call.seen.clone());
@@ -135,7 +134,8 @@ pub(crate) struct Progress(watch::Sender<Stage>);
 enum Stage {
     Open,
     Sent(Submission),
-    Over(Result<Commit, Setback>),
+    /// If it is saved, with all that its calls did.
+    Over(Result<(Commit, Arc<ReadWriteSet>), Setback>),
 }
 
 impl Progress {
@@ -152,7 +152,7 @@ impl Progress {
         self.advance(|stage| matches!(stage, Stage::Open), || Stage::Sent(submission.clone()))
     }
 
-    pub fn end(&self, outcome: Result<Commit, Setback>) {
+    pub fn end(&self, outcome: Result<(Commit, Arc<ReadWriteSet>), Setback>) {
         self.advance(|stage| !matches!(stage, Stage::Over(_)), || Stage::Over(outcome));
     }
 
@@ -166,8 +166,8 @@ impl Progress {
 pub(crate) struct Seat(Progress);
 
 impl Seat {
-    /// Waits for the batch's outcome, which is unknown to this call if its own `patience` ends first.
-    pub async fn outcome(self, patience: Duration) -> Result<Commit, Setback> {
+    /// Waits for the batch's outcome, which is unknown to this `call` if its own `patience` ends first.
+    pub async fn outcome(self, call: &ReadWriteSet, patience: Duration) -> Result<Commit, Setback> {
         let mut stage = self.0.0.subscribe();
         let over = stage.wait_for(|stage| matches!(stage, Stage::Over(_)));
         drop(tokio::time::timeout(patience, over).await);
@@ -177,7 +177,8 @@ impl Seat {
         match &*stage.borrow() {
             Stage::Open => unreachable!("a batch that cannot be left is no longer open"),
             Stage::Sent(sent) => Err(Error::unknown(sent.clone()).into()),
-            Stage::Over(outcome) => outcome.clone(),
+            Stage::Over(Ok((commit, all))) => Ok(all.audience.share_of(commit.clone(), call)),
+            Stage::Over(Err(setback)) => Err(setback.clone()),
         }
     }
 

@@ -115,8 +115,10 @@ impl Run<'_> {
     /// Adds an attempt that has company to the batch, and waits for the outcome. `None` if it is to go by itself.
     pub(super) async fn join(&mut self, call: &ReadWriteSet) -> Option<Result<Commit, Setback>> {
         // It queues again behind the batch, which those after it can still join.
-        let must_follow =
-            |it: &Batch| it.concerns_others(call) || it.offsets(call, self.link.charter());
+        let must_follow = |it: &Batch| {
+            it.offsets(call, self.link.charter())
+                || it.concerns_others(call) && !self.link.has_excerpts(self.link.now())
+        };
         if self.open_batch().is_some_and(must_follow) {
             self.tickets.clear();
             return Some(Err(Setback::sibling()));
@@ -147,7 +149,7 @@ impl Run<'_> {
         }
         ticket.gather(gathering);
         self.tickets.clear();
-        let outcome = seat.outcome(self.retry.deadlines.outcome.since(now())).await;
+        let outcome = seat.outcome(call, self.retry.deadlines.outcome.since(now())).await;
         Some(outcome.map_err(|setback| self.own_share_of(setback, call)))
     }
 
@@ -243,7 +245,8 @@ async fn send(member: Arc<Member>, mut ticket: Ticket) -> Ticket {
         }
         _ => setback,
     };
-    batch.progress.end(outcome.map(|it| Commit { calls: batch.calls, ..it }).map_err(&mut blame));
+    let saved = |it| (Commit { calls: batch.calls, ..it }, batch.rw_set.clone());
+    batch.progress.end(outcome.map(saved).map_err(&mut blame));
     ticket
 }
 

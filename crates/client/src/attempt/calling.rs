@@ -166,7 +166,8 @@ impl Run<'_> {
             self.trust_recalled(rw_set);
             Ok(effect)
         } else {
-            self.save_alone(rw_set).await.map(Effect::Committed)
+            let commit = self.save_alone(rw_set).await?;
+            Ok(Effect::Committed(rw_set.audience.share_of(commit, rw_set)))
         }
     }
 

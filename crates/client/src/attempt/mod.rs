@@ -1,6 +1,7 @@
 //! Running a closure as a transaction, attempt by attempt.
 
 mod asked;
+mod audience;
 mod batch;
 mod batching;
 mod calling;

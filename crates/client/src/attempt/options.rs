@@ -23,8 +23,8 @@ pub struct Options {
     /// key, so that the key is no longer limited to one update for each commit.
     ///
     /// The calls run in turn, and each sees the writes of those before it. Each gets its own result
-    /// once the batch is saved, with the batch's proof and parts, which show the others' writes too.
-    /// If none is queued, it goes by itself at once.
+    /// once the batch is saved, with the batch's proof and parts. Those show the others' writes too, unless
+    /// they [concern](crate::Transaction::concerns) other parties. If none is queued, it goes by itself at once.
     pub batch_on: Option<Key>,
     /// Has the replicas vote even if it writes nothing, so that there is a proof of what it read.
     /// It then takes locks, as a writer does.

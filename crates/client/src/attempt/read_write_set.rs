@@ -8,6 +8,7 @@ use ledgerline_protocol::{
 };
 
 use super::asked::Asked;
+use super::audience::Audience;
 use super::turns::Pieces;
 use crate::error::Error;
 use crate::link::{RangeRead, total_of};
@@ -51,8 +52,7 @@ pub(crate) struct ReadWriteSet {
     pub balances: BTreeMap<Key, Option<Entry>>,
     /// What it would send by itself, if it has been found to keep the rules.
     pub bytes: Option<usize>,
-    /// See [`Transaction::concerns`](crate::Transaction::concerns).
-    pub parties: BTreeSet<String>,
+    pub audience: Audience,
     /// See [`Transaction::respell_request`](crate::Transaction::respell_request).
     pub spellings: Vec<Vec<u8>>,
 }
@@ -62,9 +62,9 @@ impl ReadWriteSet {
     pub fn reads(&self) -> ReadWriteSet {
         let (seen, scans) = (self.seen.clone(), self.scans.clone());
         let (inherited, listed_across) = (self.inherited.clone(), self.listed_across.clone());
-        let (parties, presumed) = (self.parties.clone(), self.presumed.clone());
+        let (audience, presumed) = (self.audience.without_keys(), self.presumed.clone());
         let rest = ReadWriteSet::default();
-        ReadWriteSet { seen, presumed, scans, listed_across, inherited, parties, ..rest }
+        ReadWriteSet { seen, presumed, scans, listed_across, inherited, audience, ..rest }
     }
 
     pub fn has_read(&self) -> bool {
@@ -83,6 +83,7 @@ impl ReadWriteSet {
         let mut draft =
             Draft { writes: self.writes.clone(), scans: self.scans.clone(), ..Draft::default() };
         draft.listed_across.clone_from(&self.listed_across);
+        draft.is_itemised = self.audience.needs_excerpts();
         let found = self.presumed.iter().chain(&self.seen);
         found.for_each(|(key, entry)| draft.read(key.clone(), entry));
         draft.reads.extend(self.assumed_absent.iter().map(|key| (key.clone(), Version::Absent)));

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use ledgerline_commit::{Done, Session};
 use ledgerline_protocol::{
-    Built, Draft, Header, Proof, Reason, Refusal, ShardId, Submission, Timestamp, Verified, Version,
+    Built, Disclosure, Draft, Header, Level, Proof, Reason, Refusal, ShardId, Submission,
+    Timestamp, Verified, Version,
 };
 
 use super::call::Call;
@@ -29,8 +30,11 @@ const RESENT_AT_ONCE_BYTES: usize = 8 << 10;
 #[derive(Clone, Debug)]
 pub struct Commit {
     pub proof: Verified<Proof>,
-    /// The header and the parts, which show beside the proof what was read and written.
-    pub submission: Submission,
+    /// The header and the parts, which show beside the proof what was read and written. They are excerpts if the whole
+    /// would tell of parties that this call does not [concern](crate::Transaction::concerns).
+    pub submission: Disclosure,
+    /// The whole of it, which is for its author's eyes only.
+    pub sent: Submission,
     /// How many calls share it: 1, unless it is a [batch](Options::batch_on). A call that failed in
     /// the batch counts, for its reads are part of it.
     pub calls: usize,
@@ -87,10 +91,18 @@ impl Link {
         };
         let ts = draft.reads.values().filter_map(just_after).fold(aim, Timestamp::max);
         self.require_whole_listings(draft, ts)?;
+        if draft.is_itemised && !self.has_excerpts(ts) {
+            return Err(Error::Conflict);
+        }
         if !draft.writes.is_empty() {
             self.chain.require_writable(ts)?;
         }
         Ok(draft.assemble(self.charter(), self.member, ts, entropy)?)
+    }
+
+    /// Whether a transaction at `ts` may have parts that can be shown in excerpts.
+    pub fn has_excerpts(&self, ts: Timestamp) -> bool {
+        self.charter().level_at(ts) >= Level::THIRD
     }
 
     /// Fails if a listing has missed a shard that exists at `ts`, or by any replica's clock.
@@ -136,7 +148,8 @@ impl Link {
         }
         match done {
             Ok(Done::Committed { proof: Some(proof), fast, .. }) => {
-                Ok(Commit { proof, submission, calls: 1, fast })
+                let (submission, sent) = (Disclosure::least_of(&submission), submission);
+                Ok(Commit { proof, submission, sent, calls: 1, fast })
             }
             Ok(Done::Aborted { reason, refusal, is_contested }) => {
                 Err(Setback { is_contested, ..Setback::aborted(&submission, reason, refusal) })

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use borsh::BorshSerialize;
-use ledgerline_client::{Commit, Error, Options, Proof, Submission, Transaction, Verified};
+use ledgerline_client::{Commit, Disclosure, Error, Options, Proof, Transaction, Verified};
 use ledgerline_gateway::json::Saved;
 use ledgerline_protocol::{ProofKind, Verifier, encode};
 
@@ -81,7 +81,7 @@ impl Saving {
         self.keep.as_ref().map_or(Ok(()), |name| keep_proof(member, name, proof))
     }
 
-    fn keep_parts(&self, parts: &Submission) -> anyhow::Result<()> {
+    fn keep_parts(&self, parts: &Disclosure) -> anyhow::Result<()> {
         self.keep.as_ref().map_or(Ok(()), |name| keep(name, "parts", parts).map(drop))
     }
 }
@@ -90,7 +90,7 @@ impl Saving {
 fn announce(
     member: &Member,
     proof: Option<&Verified<Proof>>,
-    parts: Option<&Submission>,
+    parts: Option<&Disclosure>,
 ) -> std::io::Result<()> {
     if member.json {
         return say_json(&Saved::new(member.charter(), proof, parts));

@@ -4,8 +4,8 @@ use ledgerline_client::ProofKind;
 use ledgerline_gateway::json::date;
 use ledgerline_protocol::format6::{Finality, Share};
 use ledgerline_protocol::{
-    Charter, Contradiction, Item, Proof, ShardId, ShardProof, Signatures, Submission, Value,
-    Verified, Version, Write,
+    Charter, Contradiction, Disclosed, Disclosure, Item, Proof, ShardId, ShardProof, Signatures,
+    Value, Verified, Version, Write,
 };
 
 const SHOWN_BYTES: usize = 64;
@@ -92,9 +92,16 @@ fn finality(charter: &Charter, proof: &Proof) -> String {
     }
 }
 
-pub fn parts(charter: &Charter, submission: &Submission, full: bool) -> Vec<String> {
+const EXCERPTS: &str =
+    "They are excerpts. They show all that it did with the keys below, and not what else it did.";
+
+pub fn parts(charter: &Charter, submission: &Disclosure, full: bool) -> Vec<String> {
     let mut lines = vec!["The parts are the ones that were committed.".to_owned()];
-    for (id, part) in &submission.parts {
+    if submission.is_excerpt() {
+        lines.push(EXCERPTS.to_owned());
+    }
+    let is_shown = |(_, part): &&(_, Disclosed)| !part.items.is_empty() || !part.scans.is_empty();
+    for (id, part) in submission.parts.iter().filter(is_shown) {
         lines.push(format!("  In {}, it", shard(charter, *id)));
         lines.extend(part.items.iter().map(|item| format!("    {}", action(item, full))));
         let prefixes = part.scans.iter().map(|scan| scan.range.prefix.as_str().escape_debug());

@@ -372,7 +372,7 @@ fn a_debit_joins_a_round_or_begins_one_that_is_no_overdraft() {
 
 #[test]
 fn a_long_list_that_many_records_may_search_is_paid_for() {
-    let work = |Submission { header, parts }| {
+    let work = |Submission { header, parts }: Submission| {
         let steps = Steps::up_to(limits::PART_STEPS);
         parts.iter().for_each(|(at, part)| _ = part.check_within(&CHARTER, &header, *at, &steps));
         steps.taken()

@@ -8,6 +8,7 @@ mod chain;
 mod charter;
 mod declared;
 mod evidence;
+mod excerpts;
 mod forgery;
 mod format6;
 mod idle;

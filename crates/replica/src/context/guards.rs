@@ -158,6 +158,11 @@ impl<S: Store + ?Sized> Context<S> {
         applied.filter(|it| *it >= oldest - 1).fold(expired, Epoch::min)
     }
 
+    /// Whether `header` names `part` for this shard, and it is in a form that we may log and pass on.
+    pub fn is_our_part(&self, header: &Header, part: &Part) -> bool {
+        header.names(self.me.shard, part) && part.may_exist(&self.charter, header.ts())
+    }
+
     /// Whether a header is well-formed and concerns this shard.
     pub fn is_ours(&self, header: &Header) -> bool {
         header.check(&self.charter).is_ok() && header.touches(self.me.shard)

@@ -281,7 +281,7 @@ impl Gathering {
         seat: Seat,
         (header, part): (Header, Arc<Part>),
     ) -> usize {
-        if !cx.may_learn_of(&header) || !header.names(cx.me.shard, &part) {
+        if !cx.may_learn_of(&header) || !cx.is_our_part(&header, &part) {
             return 0;
         }
         let validity = Validity::of(&cx.charter, cx.me.shard, &header, &part);

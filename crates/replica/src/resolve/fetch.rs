@@ -183,7 +183,7 @@ impl Resolver {
             self.fetch_part_if_needed(cx, &table[handle]);
         }
         let Some(fetch) = self.fetches.get_mut(&stamp) else { return };
-        if !cx.may_learn_of(header) || !header.names(cx.me.shard, &part) {
+        if !cx.may_learn_of(header) || !cx.is_our_part(header, &part) {
             return;
         }
         cx.events.note(Event::PartFetched);

@@ -66,7 +66,7 @@ pub(crate) fn on_prepare(
     over_quota: OverQuota,
 ) -> Result<Option<Handle>, Refusal> {
     // The author's connection stands in for its signature.
-    if from.party() != Party::Member(header.author()) || !header.names(cx.me.shard, &part) {
+    if from.party() != Party::Member(header.author()) || !cx.is_our_part(header, &part) {
         return Err(Refusal::Invalid);
     }
     // That connection was admitted by the charter of this moment, but `ts` says whose key counts.

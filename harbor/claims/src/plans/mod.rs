@@ -155,10 +155,11 @@ impl Plan {
 
     pub fn save(&self, transaction: &Transaction) {
         let value = self.encode();
-        self.id
-            .aliases(transaction.vault())
-            .iter()
-            .for_each(|it| transaction.put(it.deductible_key(), value.clone()));
+        for key in self.id.aliases(transaction.vault()).iter().map(CoverageId::deductible_key) {
+            let rulings = self.taken.iter().filter(|it| !it.provider.is_empty());
+            rulings.for_each(|it| transaction.mentions(&key, &it.provider));
+            transaction.put(key, value.clone());
+        }
     }
 
     pub fn has_terms(&self) -> bool {

@@ -21,7 +21,7 @@ pub fn show(charter: &Charter, payment: &Saved<Cents>, out: &Path) -> anyhow::Re
     for (path, bytes) in [
         (&charter_path, charter.to_toml().into_bytes()),
         (&proof_path, encode(&*payment.expect_commit().proof)),
-        (&parts_path, encode(&payment.expect_commit().submission)),
+        (&parts_path, encode(&payment.expect_commit().sent)),
     ] {
         fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
     }

@@ -202,7 +202,6 @@ async fn save<O: Operation, T: ToSchema>(
         Ok(done) => {
             let commit = done.expect_commit();
             note_transaction(&commit.proof.header);
-            // A batch's parts are all this member's own, and its proof covers them all.
             let saved = Saved::new(charter, Some(&commit.proof), Some(&commit.submission));
             Ok(Json(Done { result: Some(result(done.value)), saved }))
         }

@@ -106,7 +106,7 @@ impl Generator {
         };
         let client = self.client(member);
         let submission = match client.transact(write).await {
-            Ok(saved) => saved.expect_commit().submission.clone(),
+            Ok(saved) => saved.expect_commit().sent.clone(),
             Err(harbor::Error::Ledger(Error::Unknown { header, submission: Some(submission) })) => {
                 match persist(|| client.outcome(&header)).await? {
                     Outcome::Committed(_) => submission,

@@ -240,7 +240,9 @@ impl Generator {
                 self.note_check(member, at, reads);
                 return Outcome::Saved { fast_path: true, batched: false };
             }
-            Ok(Saved { commit: Some(Commit { mut submission, fast, calls, .. }), .. }) => {
+            Ok(Saved {
+                commit: Some(Commit { sent: mut submission, fast, calls, .. }), ..
+            }) => {
                 let batched = calls > 1;
                 if let Some(call) = call.filter(|_| batched) {
                     self.note_call(call, &mut submission);

@@ -6,7 +6,8 @@ use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Address, Header, MemberId, Peer, ReplicaId, Reply, Request, Statement, Timestamp, Write,
+    Address, Draft, Header, Level, MemberId, Peer, Refusal, ReplicaId, Reply, Request, Statement,
+    Timestamp, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Packet, Setup, Weather, World, client, ms, raw};
@@ -432,4 +433,24 @@ fn a_crowd_keeps_no_finisher_and_no_author_from_its_ack() {
             && it.is_from(asked)
     };
     assert_eq!(askers.map(|it| world.inbox(it).iter().any(acks)), [true; 2]);
+}
+
+/// A replica of the last release could decode neither the log that held it, nor a peer that passed it on.
+#[test]
+fn an_itemised_part_is_kept_only_from_level_3() {
+    let draft = Draft { is_itemised: true, ..draft([], [(X, put("itemised"))]) };
+    let mut world = World::new(Setup { level: Level::SECOND, ..Setup::default() });
+    let early = world.build(ATTACKER, &draft);
+    for replica in seats(0) {
+        let replies = world.ask(raw(ATTACKER), replica, prepare(&early));
+        assert_eq!(refusal(&replies), Some(Refusal::Invalid));
+    }
+    assert_eq!(world.votes(&early.header), [None; 6]);
+
+    let mut world = World::new(Setup { level: Level::THIRD, ..Setup::default() });
+    let (sent, [absent, present @ ..]) = (world.build(HONEST, &draft), seats(0));
+    world.prepare(&sent, present);
+    assert_eq!(world.decide(&sent.header), Commit, "{absent} must fetch it");
+    world.settle();
+    assert_eq!(world.text(X).as_deref(), Some("itemised"));
 }
