@@ -168,10 +168,20 @@ async fn a_ruling_reads_its_patients_other_claims_together() {
     for id in 1..=CLAIMS {
         let bill = Submit::new(claim(id), vec![Line::new(id.to_string(), 100)]);
         save(hospital, Submit { reference: Some(id.to_string()), ..bill }).await.unwrap();
-        insurer.meter().take();
-        save(insurer, Adjudicate::new(claim(id))).await.unwrap();
+        if id < CLAIMS {
+            save(insurer, Adjudicate::new(claim(id))).await.unwrap();
+        }
     }
-    let asked = insurer.meter().take();
-    let others = CLAIMS as usize - 1;
-    assert!(asked.reads >= others && asked.round_trips < others, "{asked:?}");
+    // It has none of them in its cache.
+    let (fresh, ruling) = (cluster.client(0).await, &Adjudicate::new(claim(CLAIMS)));
+    let work = |transaction: Transaction| async move { ruling.run(&transaction).await };
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    fresh.meter().take();
+    let saved = fresh.transact_with(options, work).await.unwrap();
+    let (asked, others) = (fresh.meter().take(), CLAIMS as usize - 1);
+    let round_trips = asked.round_trips / saved.attempts as usize;
+    assert!(asked.reads >= others && round_trips < others, "{asked:?}");
+    let items = &saved.expect_commit().sent.parts[0].1.items;
+    let count = |table| items.iter().filter(|it| it.key.as_str().starts_with(table)).count();
+    assert_eq!(["claim/", "response/"].map(count), [others + 1, 1], "other procedures' rulings");
 }

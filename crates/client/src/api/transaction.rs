@@ -179,13 +179,15 @@ impl Transaction {
         self.view.rw_set().audience.add(party);
     }
 
-    /// Says that what it writes to `key` tells of `party`. If it has said that it [concerns](Self::concerns) only
-    /// others, it is given excerpts without that key. Below level 3 there are none, and the parts are whole.
-    pub fn mentions(&self, key: &Key, party: &str) {
+    /// Says that `key`, or what it writes there, tells of `party`. If it has said that it [concerns](Self::concerns) only
+    /// others, it is given excerpts without that key. Returns whether it will be, which takes level 3.
+    pub fn mentions(&self, key: &Key, party: &str) -> bool {
         let (link, audience) = (self.client.link(), &mut self.view.rw_set().audience);
-        if audience.excludes(party) && link.has_excerpts(link.now()) {
+        let withholds = audience.excludes(party) && link.has_excerpts(link.now());
+        if withholds {
             audience.withhold(key.clone());
         }
+        withholds
     }
 
     /// Whether it has an idempotency key, which stands for this [request](crate::Options::request).

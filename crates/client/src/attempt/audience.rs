@@ -74,7 +74,8 @@ impl Audience {
                 !self.withheld.contains(*key)
                     && self.written_for.get(*key).is_none_or(|it| *it == call.audience.parties)
             };
-            let used = call.versions().map(|(key, _)| key).chain(call.writes.keys());
+            let read = call.versions().map(|(key, _)| key).chain(call.inherited.keys());
+            let used = read.chain(call.writes.keys());
             commit.submission.show(&commit.sent, &used.filter(is_its_own).collect());
         }
         commit

@@ -86,6 +86,7 @@ impl Batch {
         all.balances.extend(call.balances.clone());
         all.seen.extend(call.seen.clone());
         all.recalled.extend_from_slice(&call.recalled);
+        all.expected_absent.extend_from_slice(&call.expected_absent);
         all.scans.extend(new_scans);
         all.listed_across.extend(&call.listed_across);
         all.assumed_absent.extend_from_slice(&call.assumed_absent);

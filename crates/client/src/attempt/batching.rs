@@ -7,7 +7,6 @@
 
 use std::sync::Arc;
 
-use futures::future::{join, join_all};
 use ledgerline_commit::Breadth;
 use ledgerline_protocol::{Entry, Key, Timestamp, Violation};
 use tokio::time::timeout;
@@ -28,28 +27,6 @@ impl Run<'_> {
     pub fn has_company(&self) -> bool {
         self.room > 1
             && (self.open_batch().is_some() || self.tickets.iter().any(Ticket::has_followers))
-    }
-
-    /// Finds out before its turn all that it can, since the whole batch would wait for it then. A
-    /// repeat, or a create of a key that is taken, would even abort the batch.
-    pub(super) async fn prepare_for_turn(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
-        let absent = rw_set.seen.iter().filter(|(_, entry)| **entry == Entry::Absent);
-        self.found_absent = Some(absent.map(|(key, _)| key.clone()).collect());
-        if let Some(Error::AlreadyExists { key }) = &rw_set.failed_write
-            && let Some(seen) = rw_set.seen.get(key)
-        {
-            // With a version that is known to be old, no batch that it joined would be sent.
-            let cache = &self.member.cache;
-            let newer = cache.last_seen(key).filter(|_| cache.outdates(key, seen));
-            self.taken.insert(key.clone(), newer.unwrap_or_else(|| seen.clone()));
-        }
-        let (member, reading) = (self.member, self.reading());
-        let fetch = async |key: &Key| {
-            let read = member.link.read_entry(key.clone(), &reading).await;
-            read.map(|entry| member.cache.confirm(key, &entry))
-        };
-        let presumed = join_all(Vec::from_iter(rw_set.presumed.keys().map(fetch)));
-        join(presumed, self.check_assumptions(rw_set)).await.1
     }
 
     /// Fails an attempt that has company, if it would be denied. Its reads then join the batch as those of any call

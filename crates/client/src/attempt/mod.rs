@@ -14,6 +14,7 @@ mod idempotency;
 mod losses;
 mod member;
 mod options;
+mod preparing;
 mod priority;
 mod read_cache;
 mod read_write_set;

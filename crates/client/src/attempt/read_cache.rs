@@ -4,7 +4,8 @@
 //! the newest. One that is not costs a whole attempt, so a table's records are used only while
 //! they have seldom turned out stale.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
@@ -21,11 +22,16 @@ const OVERHEAD_BYTES: usize = 256;
 const STALE_COST: i32 = 400;
 const CREDIT_LIMIT: i32 = 2 * STALE_COST;
 
+/// The size of each of two generations of [`Records::filled`], which then take 18 MB.
+const FILLED_KEYS: usize = 900_000;
+
 struct Cached {
     stamp: Stamp,
     value: Value,
     /// Someone else has been seen to change it, so it is never trusted.
     is_shared: bool,
+    /// A call that used it has failed, so it is not trusted until it has been read again.
+    is_doubted: bool,
 }
 
 type Generation = HashMap<Key, Cached, RandomState>;
@@ -36,6 +42,10 @@ struct Records {
     old: Generation,
     young_bytes: usize,
     credit: HashMap<String, i32, RandomState>,
+    /// Hashes of the keys that this client has written where it had expected none, the younger first. They outlast the
+    /// records, since a wrong guess costs a vote.
+    filled: [HashSet<u64, RandomState>; 2],
+    hasher: RandomState,
 }
 
 #[derive(Default)]
@@ -59,7 +69,7 @@ impl Records {
             self.young.clear();
             self.young_bytes = 0;
         }
-        let cached = Cached { stamp, value: value.clone(), is_shared };
+        let cached = Cached { stamp, value: value.clone(), is_shared, is_doubted: false };
         self.young_bytes += value.len() + OVERHEAD_BYTES;
         if let Some(replaced) = self.young.insert(key.clone(), cached) {
             self.young_bytes -= replaced.value.len() + OVERHEAD_BYTES;
@@ -83,8 +93,10 @@ impl ReadCache {
     /// What `key` held when it was last seen, if it most likely still does.
     pub fn recall(&self, key: &Key) -> Option<Entry> {
         let records = self.0.lock();
-        let Cached { stamp, value, is_shared } = records.get(key)?;
-        let is_trusted = !is_shared && records.credit.get(table_of(key)).is_none_or(|it| *it >= 0);
+        let Cached { stamp, value, is_shared, is_doubted } = records.get(key)?;
+        let is_trusted = !is_shared
+            && !is_doubted
+            && records.credit.get(table_of(key)).is_none_or(|it| *it >= 0);
         is_trusted.then(|| Entry::Record { stamp: *stamp, value: value.clone() })
     }
 
@@ -98,6 +110,47 @@ impl ReadCache {
     /// The version of `key` that is cached, trusted or not.
     pub fn stamp(&self, key: &Key) -> Option<Stamp> {
         self.0.lock().get(key).map(|cached| cached.stamp)
+    }
+
+    /// Whether there is cause to think that `key` holds a record.
+    pub fn may_exist(&self, key: &Key) -> bool {
+        let records = self.0.lock();
+        let hash = records.hasher.hash_one(key);
+        records.get(key).is_some() || records.filled.iter().any(|it| it.contains(&hash))
+    }
+
+    /// Takes in that this client has written a key where calls expect none.
+    pub fn note_filled(&self, key: &Key) {
+        let Records { filled, hasher, .. } = &mut *self.0.lock();
+        if filled[0].len() >= FILLED_KEYS {
+            filled.swap(0, 1);
+            filled[0].clear();
+        }
+        filled[0].insert(hasher.hash_one(key));
+    }
+
+    /// Has these records last for another generation.
+    pub fn keep(&self, keys: &[Key]) {
+        let Records { young, old, young_bytes, .. } = &mut *self.0.lock();
+        for key in keys {
+            if !young.contains_key(key)
+                && let Some(cached) = old.remove(key)
+            {
+                *young_bytes += cached.value.len() + OVERHEAD_BYTES;
+                young.insert(key.clone(), cached);
+            }
+        }
+    }
+
+    /// Has the next call read these afresh. Those that are queued go on with them, or each would read in its turn, and
+    /// so make those behind it fail too.
+    fn doubt(&self, keys: &[Key]) {
+        let Records { young, old, .. } = &mut *self.0.lock();
+        for key in keys {
+            if let Some(cached) = young.get_mut(key).or(old.get_mut(key)) {
+                cached.is_doubted = true;
+            }
+        }
     }
 
     /// Whether someone else has been seen to change `key`.
@@ -152,7 +205,7 @@ impl ReadCache {
 /// The keys that one call's attempts have taken from the cache.
 pub(crate) type Recalled = Arc<Mutex<Vec<Key>>>;
 
-/// Has the cache forget what a call has recalled, unless the replicas confirm the call's reads. Only they would show a
+/// Has the cache doubt what a call has recalled, unless the replicas confirm the call's reads. Only they would show a
 /// record to be stale, so one that makes its call run out of time would do the same to every later call.
 pub(super) struct Unconfirmed<'a> {
     pub cache: &'a ReadCache,
@@ -169,7 +222,7 @@ impl Drop for Unconfirmed<'_> {
     fn drop(&mut self) {
         let keys = std::mem::take(&mut *self.keys.lock());
         if !keys.is_empty() {
-            self.cache.forget(&keys);
+            self.cache.doubt(&keys);
         }
     }
 }
@@ -211,6 +264,30 @@ mod tests {
         assert!(cache.outdates(&key, &record(3)) && !cache.outdates(&key, &record(5)));
         cache.wrote(&key, stamp(6), None);
         assert_eq!(cache.recall(&key), None);
+    }
+
+    #[test]
+    fn what_a_failed_call_recalled_is_read_again_by_the_next_but_not_by_those_in_a_queue() {
+        let (cache, key) = (ReadCache::default(), Key::from("t/a"));
+        cache.confirm(&key, &record(1));
+        drop(Unconfirmed { cache: &cache, keys: Arc::new(vec![key.clone()].into()) });
+        assert_eq!((cache.recall(&key), cache.last_seen(&key)), (None, Some(record(1))));
+        cache.confirm(&key, &record(1));
+        assert_eq!(cache.recall(&key), Some(record(1)));
+    }
+
+    #[test]
+    fn a_record_that_is_kept_outlasts_its_generation_and_a_filled_key_its_record() {
+        let (cache, value) = (ReadCache::default(), Value::from(vec![0; LARGEST_VALUE_BYTES]));
+        let [kept, filled, other] = ["t/kept", "t/filled", "t/other"].map(Key::from);
+        [&kept, &filled, &other].into_iter().for_each(|key| cache.confirm(key, &record(1)));
+        cache.note_filled(&filled);
+        for number in 0..3 * GENERATION_BYTES / LARGEST_VALUE_BYTES {
+            cache.wrote(&format!("t/{number}").into(), stamp(1), Some(&value));
+            cache.keep(std::slice::from_ref(&kept));
+        }
+        assert_eq!([&kept, &filled].map(|key| cache.recall(key)), [Some(record(1)), None]);
+        assert!(cache.may_exist(&filled) && !cache.may_exist(&other));
     }
 
     #[test]

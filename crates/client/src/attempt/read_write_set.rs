@@ -31,6 +31,10 @@ pub(crate) struct ReadWriteSet {
     pub created: BTreeSet<Key>,
     /// Keys that were created without a look, on the assumption that they are absent.
     pub assumed_absent: Vec<Key>,
+    /// Keys that it has read [expecting none](crate::Transaction::get_expecting_none).
+    pub expected_absent: Vec<Key>,
+    /// Those of them that it has not asked about.
+    pub guessed_absent: Vec<Key>,
     /// Versions that it relies on without having read them. Each value is only the record's line of fields.
     pub presumed: BTreeMap<Key, Entry>,
     /// Keys that an earlier attempt's assumption was wrong about, with what they held.

@@ -21,6 +21,9 @@ impl Run<'_> {
     /// Gets ready for another attempt, or says why there is not to be one.
     pub async fn recover(&mut self, setback: Setback, rw_set: &ReadWriteSet) -> Result<(), Error> {
         self.call.note_retry();
+        if setback.source != Source::Sibling {
+            self.found_absent = None;
+        }
         let next = self.retry.after(&setback, self.call.take_waited_for_key(), now());
         if let Next::Contest { .. } = next {
             self.note_loss(rw_set);
@@ -32,8 +35,8 @@ impl Run<'_> {
                 Ok(())
             }
             Next::Queue => {
-                if self.batch_on.is_some() {
-                    self.prepare_for_turn(rw_set).await?;
+                if self.batch_on.is_some() && !self.prepare_for_turn(rw_set).await? {
+                    return Ok(());
                 }
                 self.queue_up(rw_set).await
             }
@@ -71,7 +74,7 @@ impl Run<'_> {
         }
         let was_judged = !matches!(reason, Some(Reason::Overtaken | Reason::Priority));
         if source == Source::Check || source == Source::Votes && was_judged {
-            self.check_assumptions(rw_set).await?;
+            self.check_assumptions(&rw_set.assumed_absent, rw_set).await?;
         }
         // The fault may lie with a key of its own, so it reads afresh outside its turn.
         if self.batch_on.is_some() {
@@ -157,13 +160,16 @@ impl Run<'_> {
         self.link.find_proof(record, stamp, deadline).await
     }
 
-    /// Looks whether a conflict came from creating a key that is taken.
+    /// Looks whether a conflict came from creating one of these `keys`, which is taken.
     ///
     /// That alone does not end the transaction: the key may have been chosen from a stale read, as
     /// the next of a series is. It ends if the next attempt, with its reads confirmed, wants it too.
     /// A key that it may not read is left for the voters to name.
-    pub(super) async fn check_assumptions(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
-        let keys = &rw_set.assumed_absent;
+    pub(super) async fn check_assumptions(
+        &mut self,
+        keys: &[Key],
+        rw_set: &ReadWriteSet,
+    ) -> Result<(), Error> {
         let reading = self.reading();
         let reads = keys.iter().map(|key| self.link.read_entry(key.clone(), &reading));
         for (key, entry) in keys.iter().zip(join_all(reads).await) {

@@ -1,6 +1,6 @@
 //! The attempts at one transaction: how each reads, and how it is put to the vote.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_commit::{Breadth, Session};
@@ -47,7 +47,7 @@ pub(super) struct Run<'a> {
     /// The most calls that it will be one of in a transaction.
     pub room: usize,
     /// If it has prepared for its turn in a batch: the keys that it found absent, which no cache holds.
-    pub found_absent: Option<Vec<Key>>,
+    pub found_absent: Option<BTreeSet<Key>>,
     /// If it is not a call, but a batch of them.
     sends: Option<Progress>,
 }
@@ -141,15 +141,18 @@ impl<'a> Run<'a> {
     }
 
     /// What an attempt need not ask the replicas, beyond what the cache will tell it.
-    fn known(&mut self) -> BTreeMap<Key, Entry> {
-        let (cache, absent) = (&self.member.cache, self.found_absent.take());
-        let Some(key) = &self.batch_on else { return BTreeMap::new() };
+    fn known(&self) -> BTreeMap<Key, Entry> {
+        let (cache, Some(key)) = (&self.member.cache, &self.batch_on) else {
+            return BTreeMap::new();
+        };
+        let absent = self.found_absent.iter().flatten();
+        let absent = absent.filter(|it| *it != key && cache.stamp(it).is_none());
+        let mut known = BTreeMap::from_iter(absent.map(|it| (it.clone(), Entry::Absent)));
         // Outside its turn the key is always being written, and any recent value will do.
         if self.tickets.is_empty() && self.member.queues.is_busy(key) {
-            return BTreeMap::from_iter(cache.last_seen(key).map(|entry| (key.clone(), entry)));
+            known.extend(cache.last_seen(key).map(|entry| (key.clone(), entry)));
         }
-        let absent = absent.into_iter().flatten().filter(|it| it != key);
-        absent.filter(|it| cache.stamp(it).is_none()).map(|it| (it, Entry::Absent)).collect()
+        known
     }
 
     pub fn begin(&mut self) -> Arc<View> {
@@ -236,6 +239,8 @@ impl<'a> Run<'a> {
         let saved = saved?;
         self.tickets.iter_mut().for_each(Ticket::won);
         self.trust_recalled(rw_set);
+        let filled = rw_set.expected_absent.iter().filter(|key| rw_set.writes.contains_key(*key));
+        filled.for_each(|key| cache.note_filled(key));
         for (key, write) in &rw_set.writes {
             match write {
                 Write::Put(value) => cache.wrote(key, saved.proof.header.stamp(), Some(value)),

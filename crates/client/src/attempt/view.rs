@@ -81,8 +81,11 @@ impl View {
 
     /// Has `key` pass for absent, unless this client knows better.
     pub fn expect_absent(&self, key: &Key) {
-        if self.may_guess && self.member.cache.stamp(key).is_none() {
-            self.rw_set().known.entry(key.clone()).or_insert(Entry::Absent);
+        let mut rw_set = self.rw_set();
+        rw_set.expected_absent.push(key.clone());
+        if self.may_guess && !rw_set.known.contains_key(key) && !self.member.cache.may_exist(key) {
+            rw_set.known.insert(key.clone(), Entry::Absent);
+            rw_set.guessed_absent.push(key.clone());
         }
     }
 

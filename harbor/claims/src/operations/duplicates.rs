@@ -25,8 +25,8 @@ use crate::store::origin::{self, ruled_anew_since};
 use crate::store::pass::{Pass, Visit};
 use crate::store::source::{find, lineage, opened_claim, opened_lineage};
 use crate::{
-    Cents, Claim, ClaimId, Dated, Day, Error, INSURER, LineRuling, Record, Response, Source, Stage,
-    Voided, opened,
+    Cents, Claim, ClaimId, Dated, Day, Error, INSURER, Line, LineRuling, Record, Response, Source,
+    Stage, Voided, opened,
 };
 
 /// How much of a service's digest is in its key.
@@ -37,6 +37,12 @@ const KEYS: usize = limits::PART_KEYS - 200;
 
 /// The most other claims that a ruling reads at once. Each is three keys, and it may need only the first.
 const AT_ONCE: usize = 16;
+
+/// The most that it first reads just the claim of.
+const SCREENED: usize = 3 * AT_ONCE;
+
+/// Codes that are no longer share a day's key.
+const SHORT_CODE: usize = 4;
 
 /// A line, as far as it tells whether another of its patient and hospital is a duplicate.
 struct Service<'a> {
@@ -93,7 +99,7 @@ impl<'a> Service<'a> {
         let is_by_day = Room::named(procedure).is_none();
         let days = each_day(self.days).take(if is_by_day { days } else { 0 });
         let months = months(self.is_room.then_some(self.days)).into_iter().flatten();
-        let code = if is_by_day && procedure.len() <= 4 { "" } else { procedure };
+        let code = if is_by_day && procedure.len() <= SHORT_CODE { "" } else { procedure };
         let key = |when: String| {
             let text =
                 borsh::to_vec(&("service", patient, provider, when, code, modifiers, charge));
@@ -231,6 +237,7 @@ impl Duplicates {
         let mut gone = BTreeSet::from_iter(replaced.chain([id.id]));
         let mut seen = BTreeSet::from_iter(gone.iter().map(|it| id.numbered(*it).claim_key()));
         others.retain(|it| seen.insert(it.claim_key()));
+        let others = Box::pin(with_a_procedure_of(&own, others, transaction)).await?;
         for (place, its_id) in others.iter().enumerate() {
             if place % AT_ONCE == 0 {
                 // So that they share their round trips.
@@ -322,6 +329,30 @@ impl Duplicates {
     }
 }
 
+/// Whether a stored claim has the procedure of any of these services. Those are among its fields, so its body need not
+/// be opened. `None` if it is malformed.
+fn shares_a_procedure(stored: &Value, own: &[(usize, Service)]) -> Option<bool> {
+    let is_own = |line: &Line| own.iter().any(|(_, it)| it.care.procedure == line.procedure);
+    Some(Claim::from_value(stored)?.lines.iter().any(is_own))
+}
+
+/// Leaves out the `claims` that are only for other procedures, as are most that a day's short codes lead to. Their
+/// rulings and voids then need not be read.
+async fn with_a_procedure_of(
+    own: &[(usize, Service<'_>)],
+    claims: Vec<ClaimId>,
+    transaction: &Transaction,
+) -> Result<Vec<ClaimId>, Error> {
+    if own.iter().all(|(_, it)| it.care.procedure.len() > SHORT_CODE) {
+        return Ok(claims);
+    }
+    let (first, rest) = claims.split_at(claims.len().min(SCREENED));
+    let stored = transaction.get_many(first.iter().map(ClaimId::claim_key)).await?;
+    let is_other = |it: &Value| shares_a_procedure(it, own) == Some(false);
+    let alike = first.iter().zip(stored).filter(|(_, it)| !it.as_ref().is_some_and(is_other));
+    Ok(alike.map(|(id, _)| id).chain(rest).cloned().collect())
+}
+
 /// The patient's claims from the same hospital that may have one of these services, for days that no key covers.
 async fn search(
     transaction: &Transaction,
@@ -334,16 +365,11 @@ async fn search(
         for row in transaction.scan_aside(prefix).await? {
             let (key, stamp, value) = (row.key, row.stamp, row.value);
             let Some(its_id) = ClaimId::from_key(&key).filter(|it| it != id) else { continue };
-            // Procedures are among its fields, so most bodies need not be opened.
-            let lines = Claim::from_value(&value).map_or(Vec::new(), |it| it.lines);
-            if lines
-                .iter()
-                .any(|line| own.iter().any(|(_, it)| it.care.procedure == line.procedure))
-            {
+            if shares_a_procedure(&value, own) == Some(true) {
                 let stored = Dated { at: stamp.ts.date(), record: value };
                 let other = Other::open(vault, &key, stored).await?;
                 let is_alike = |at| own.iter().any(|(_, it)| other.bills(at, it));
-                found.extend((0..lines.len()).any(is_alike).then_some(its_id));
+                found.extend((0..other.claim.lines.len()).any(is_alike).then_some(its_id));
             }
         }
     }

@@ -11,7 +11,7 @@ use super::{Plan, Taken};
 use crate::model::days::micros;
 use crate::{Cents, ClaimId, CoverageId, Error, Response};
 
-/// How many of its hospital's voids a ruling may have among its keys. It reads any more aside.
+/// How many voids a ruling may have among its keys. It reads any more aside.
 const VOIDS_IN_PART: usize = 256;
 
 /// No provider has this name.
@@ -172,8 +172,8 @@ impl Plan {
     }
 
     /// Gives back what voided claims hold of these `periods`' deductibles. Their reversals then find nothing to restore.
-    /// Only the `hospital`'s own claims may be named in the ruling's parts. A void of another's that is missed is
-    /// found by the next ruling, or by its reversal.
+    /// Only the `hospital`'s own claims may be shown in the ruling's parts. Where another's cannot be withheld, it is
+    /// read aside, and a void that is missed is found by the next ruling, or by its reversal.
     pub async fn release_voided(
         &mut self,
         transaction: &Transaction,
@@ -188,11 +188,15 @@ impl Plan {
             let claim =
                 ClaimId { region, patient, provider: it.provider.clone(), payer, id: it.claim };
             async move {
-                match claim.provider == hospital && number < VOIDS_IN_PART {
+                let (key, provider) = (claim.void_key(), &claim.provider);
+                match number < VOIDS_IN_PART
+                    && (provider == hospital || transaction.mentions(&key, provider))
+                {
                     // It has only just been ruled on, so the calls of a batch need no round trip each.
                     _ if transaction.has_written(&claim.response_key()) => Ok(None),
-                    true => transaction.get(claim.void_key()).await,
-                    false => transaction.get_aside(claim.void_key()).await,
+                    true if provider == hospital => transaction.get(key).await,
+                    true => transaction.get_expecting_none(key).await,
+                    false => transaction.get_aside(key).await,
                 }
             }
         };

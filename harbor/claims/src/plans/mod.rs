@@ -157,7 +157,7 @@ impl Plan {
         let value = self.encode();
         for key in self.id.aliases(transaction.vault()).iter().map(CoverageId::deductible_key) {
             let rulings = self.taken.iter().filter(|it| !it.provider.is_empty());
-            rulings.for_each(|it| transaction.mentions(&key, &it.provider));
+            rulings.for_each(|it| _ = transaction.mentions(&key, &it.provider));
             transaction.put(key, value.clone());
         }
     }

@@ -718,3 +718,55 @@ async fn overdrafts_step_aside_once_a_payment_into_the_account_has_aborted_their
         assert_eq!(overdraft.await.unwrap().unwrap_err(), Violation::CreditLimit.into());
     }
 }
+
+#[tokio::test]
+async fn calls_for_different_parties_are_each_shown_only_what_was_not_written_for_another() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let (line, mut calls) = (Line::held(&client).await, Vec::new());
+    for (own, party, reads) in [("a", "one", "x"), ("b", "other", "a"), ("c", "one", "a")] {
+        let work = move |transaction: Transaction| async move {
+            transaction.concerns(party);
+            transaction.get(format!("rec/r0/g/{reads}")).await?;
+            transaction.put(format!("rec/r0/g/{own}"), party);
+            count(transaction).await
+        };
+        calls.push(line.add(batched(), work).await);
+    }
+    line.release();
+
+    let shown = |saved: &Saved<i64>| {
+        let commit = saved.expect_commit();
+        assert!(commit.calls == 4 && commit.submission.is_of(&commit.proof.header));
+        let items = commit.submission.parts.iter().flat_map(|(_, part)| &part.items);
+        String::from_iter(items.map(|item| item.key.as_str().trim_start_matches("rec/r0/g/")))
+    };
+    assert_eq!(Vec::from_iter(all_saved(calls).await.iter().map(shown)), ["ax", "b", "ac"]);
+}
+
+#[tokio::test]
+async fn a_wrong_guess_is_found_out_before_it_can_abort_a_batch() {
+    let cluster = start(1);
+    let (client, other) = (cluster.client(0).await, cluster.client(1).await);
+    write(&other, patient(), |it| it.put("rec/r0/g/rare", "there")).await.unwrap();
+    // A read that is checked, so that no replica is still to hear of it.
+    assert_eq!(read(&other, "rec/r0/g/rare").await.as_deref(), Some("there"));
+    let (line, has_seen) = (Line::held(&client).await, Arc::new(Notify::new()));
+    let (mut calls, tell) = (line.counters(2).await, has_seen.clone());
+    let guessing = move |transaction: Transaction| {
+        let tell = tell.clone();
+        async move {
+            let found = transaction.get_expecting_none("rec/r0/g/rare").await?;
+            let counted = count(transaction).await;
+            found.inspect(|_| tell.notify_one());
+            counted
+        }
+    };
+    calls.push(line.add(batched(), guessing).await);
+    tokio::time::timeout(PATIENCE, has_seen.notified()).await.expect("it runs again as it waits");
+    line.release();
+
+    let saved = all_saved(calls).await;
+    assert!(saved.iter().all(|it| it.expect_commit().calls == 4));
+    assert_counted(&client, &saved).await;
+}
