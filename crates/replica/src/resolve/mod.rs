@@ -24,7 +24,7 @@ use crate::safety::finality::Decided;
 use crate::safety::rounds::Claim;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Lock;
-use crate::table::{Entry, Handle, Pending, Stage, Table};
+use crate::table::{Entry, Handle, Stage, Table};
 use crate::vote::{self, OverQuota};
 pub(crate) use decide::wants_outcome;
 pub(crate) use fetch::on_fetch;
@@ -244,8 +244,9 @@ impl Resolver {
                 entry.pending.note_ending(Ending::Abandoned);
             }
         }
-        let Pending { mut usage, ending, .. } = std::mem::take(&mut entry.pending);
-        if cx.policy.decided(entry.header(), &mut usage, decision, ending, cx.now) {
+        let mut pending = entry.pending.take().unwrap_or_default();
+        let (usage, ending) = (&mut pending.usage, pending.ending);
+        if cx.policy.decided(entry.header(), usage, decision, ending, cx.now) {
             cx.events.note(Event::Stalled);
         }
         if (ending, decision) == (Ending::ByItself, Decision::Commit) {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{Certificate, Decision, Header, Part, Stamp, Statement, Verdict};
 
 use super::entries::VACANT;
-use super::{Askers, Pending, Proofs, Talk};
+use super::{Askers, PendingBox, Proofs, Talk};
 use crate::admit::{Charge, TRANSACTION_BYTES, weight};
 use crate::context::Context;
 use crate::safety::rounds::Rounds;
@@ -42,7 +42,7 @@ pub(crate) struct Entry {
     #[borsh(skip)]
     pub(super) locks: state::Handle,
     #[borsh(skip)]
-    pub pending: Pending,
+    pub pending: PendingBox,
     /// Whether the table lists it as unsettled.
     #[borsh(skip)]
     pub(super) is_unsettled: bool,
@@ -75,7 +75,7 @@ impl Entry {
             charge: Charge::default(),
             lock: Lock::None,
             locks: state::Handle::default(),
-            pending: Pending::default(),
+            pending: PendingBox::default(),
             is_unsettled: false,
             is_queued: [false; 2],
         }

@@ -31,7 +31,7 @@ pub(crate) use askers::Askers;
 pub(crate) use commits::{Commit, Commits};
 pub(crate) use entries::Handle;
 pub(crate) use entry::Entry;
-pub(crate) use pending::{Fetching, Pending};
+pub(crate) use pending::{Fetching, Pending, PendingBox};
 pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs};
 pub(crate) use talk::Talk;
 pub(crate) use words::{Heard, Words};
@@ -248,7 +248,9 @@ impl Table {
             self.unsettled.remove(&entry.stamp);
         }
         if let Some(header) = &entry.header {
-            cx.policy.release(header, &mut entry.pending.usage);
+            if let Some(mut pending) = entry.pending.take() {
+                cx.policy.release(header, &mut pending.usage);
+            }
             cx.policy.reweigh(header, entry.charge, Charge::default());
         }
         entry

@@ -1,7 +1,8 @@
 //! What voting and finishing keep about a transaction until its outcome. None of it is logged or spilled.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::ops::{Deref, DerefMut};
+use std::sync::{Arc, LazyLock};
 
 use ledgerline_protocol::{Approvals, Part, Reason, ReplicaId, Stamp, Timestamp};
 
@@ -62,6 +63,32 @@ pub(crate) struct Pending {
 impl Pending {
     pub fn note_ending(&mut self, ending: Ending) {
         self.ending = self.ending.max(ending);
+    }
+}
+
+/// An entry waits for its outcome for a fiftieth of its life, so this takes memory only from its first change until then.
+#[derive(Default)]
+pub(crate) struct PendingBox(Option<Box<Pending>>);
+
+impl PendingBox {
+    /// Leaves it as new.
+    pub fn take(&mut self) -> Option<Box<Pending>> {
+        self.0.take()
+    }
+}
+
+impl Deref for PendingBox {
+    type Target = Pending;
+
+    fn deref(&self) -> &Pending {
+        static NEW: LazyLock<Pending> = LazyLock::new(Pending::default);
+        self.0.as_deref().unwrap_or_else(|| &NEW)
+    }
+}
+
+impl DerefMut for PendingBox {
+    fn deref_mut(&mut self) -> &mut Pending {
+        self.0.get_or_insert_default()
     }
 }
 
