@@ -15,11 +15,16 @@ pub(crate) struct Heard<'a> {
 
 /// Each replica's newest word. The bits only say when to look: a quorum is always made from the words themselves.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-#[repr(C)]
 pub(crate) struct Words {
     /// A bit for each seat whose word is of round 0, and for each whose word is of another.
     first: u8,
     later: u8,
+    /// It goes with the verdict, long before its entry.
+    signed: Option<Box<Signed>>,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Signed {
     rounds: [Round; REPLICAS],
     proofs: Tally<Proof>,
 }
@@ -27,8 +32,8 @@ pub(crate) struct Words {
 impl Words {
     pub fn get(&self, seat: Seat) -> Option<Heard<'_>> {
         let has_spoken = (self.first | self.later) >> seat.index() & 1 == 1;
-        let proof = has_spoken.then(|| self.proofs.get(seat))??;
-        Some(Heard { round: self.rounds[seat.index()], proof })
+        let signed = self.signed.as_ref().filter(|_| has_spoken)?;
+        Some(Heard { round: signed.rounds[seat.index()], proof: signed.proofs.get(seat)? })
     }
 
     fn all(&self) -> Tally<Heard<'_>> {
@@ -42,14 +47,17 @@ impl Words {
             _ => (&mut self.later, &mut self.first),
         };
         (*gains, *loses) = (*gains | bit, *loses & !bit);
-        self.rounds[seat.index()] = round;
-        self.proofs.insert(seat, proof);
+        let signed = self.signed.get_or_insert_default();
+        signed.rounds[seat.index()] = round;
+        signed.proofs.insert(seat, proof);
     }
 
     /// Keeps a seat's word without its batch.
     pub fn detach(&mut self, seat: Seat) {
-        if let Some(proof) = self.proofs.remove(seat) {
-            self.proofs.insert(seat, proof.alone());
+        if let Some(signed) = &mut self.signed
+            && let Some(proof) = signed.proofs.remove(seat)
+        {
+            signed.proofs.insert(seat, proof.alone());
         }
     }
 
@@ -84,7 +92,7 @@ impl Words {
         let round = self.full_round(after)?;
         let heard = self.all();
         let quorum = heard.quorum(|it| it.proof.viewpoint().filter(|_| it.round == round))?;
-        Some((round, Proofs::new(self.proofs.of(quorum).cloned())))
+        Some((round, Proofs::new(heard.of(quorum).map(|it| it.proof.clone()))))
     }
 }
 
