@@ -35,7 +35,7 @@ impl Table {
         let cited = proofs.as_ref().map(|proofs| self.logged.cite(cx, proofs));
         let entry = &mut self[handle];
         assert!(entry.header.is_some() || !fact.needs_header(), "{fact:?} takes the header");
-        let part = entry.part.clone().filter(|_| fact.needs_part() && !entry.part_logged);
+        let part = entry.part.as_ref().filter(|_| fact.needs_part() && !entry.part_logged).cloned();
         entry.part_logged |= part.is_some();
         if let Some(part) = &part {
             let epoch = cx.epoch_of(entry.stamp);

@@ -90,9 +90,10 @@ impl Words {
     /// A quorum in step, of a round that is later than `after`.
     pub(super) fn quorum(&self, after: Option<Round>) -> Option<(Round, Proofs)> {
         let round = self.full_round(after)?;
-        let heard = self.all();
-        let quorum = heard.quorum(|it| it.proof.viewpoint().filter(|_| it.round == round))?;
-        Some((round, Proofs::new(heard.of(quorum).map(|it| it.proof.clone()))))
+        let Signed { rounds, proofs } = self.signed.as_deref()?;
+        let in_round = proofs.iter().filter(|(seat, _)| rounds[seat.index()] == round);
+        let quorum = Tally::from_iter(in_round).quorum(|it| it.viewpoint())?;
+        Some((round, Proofs::new(proofs.of(quorum).cloned())))
     }
 }
 
