@@ -96,7 +96,6 @@ impl Agreement {
                 telling::answer_asker(cx, entry, asker, is_new);
             }
         }
-        table.warm_for_agreeing();
         let first_wait = first_round::shortest_wait(cx);
         while let Some(handle) = table.next_for(Stage::Agree) {
             self.advance(cx, table, handle, first_wait);

@@ -171,7 +171,6 @@ impl Resolver {
 
     /// Acts on all that voting and agreeing have brought about.
     pub fn step(&mut self, cx: &mut Context, table: &mut Table) {
-        table.warm_for_resolving(cx);
         while let Some(handle) = table.next_for(Stage::Resolve) {
             self.advance(cx, table, handle);
         }

@@ -11,7 +11,6 @@ mod entry;
 mod facts;
 mod pending;
 mod proofs;
-mod queues;
 mod rounds;
 mod spill;
 mod talk;
@@ -34,9 +33,15 @@ pub(crate) use entries::Handle;
 pub(crate) use entry::Entry;
 pub(crate) use pending::{Fetching, Pending, PendingBox};
 pub(crate) use proofs::{KeptBatch, PATH_BYTES, Proof, Proofs};
-pub(crate) use queues::Stage;
 pub(crate) use talk::Talk;
 pub(crate) use words::{Heard, Words};
+
+/// A stage that is woken by handle. Voting goes by the order of stamps.
+#[derive(Clone, Copy)]
+pub(crate) enum Stage {
+    Agree,
+    Resolve,
+}
 
 #[derive(Default)]
 pub(crate) struct Table {
@@ -172,6 +177,28 @@ impl Table {
         }
         self.wake(Stage::Agree, handle);
         is_new
+    }
+
+    /// Has a `stage` look at an entry, once however often it is woken.
+    pub fn wake(&mut self, stage: Stage, handle: Handle) {
+        if !std::mem::replace(&mut self[handle].is_queued[stage as usize], true) {
+            self.queues[stage as usize].push_back(handle);
+        }
+    }
+
+    pub fn next_for(&mut self, stage: Stage) -> Option<Handle> {
+        loop {
+            let handle = self.queues[stage as usize].pop_front()?;
+            if self.live(handle).is_some() {
+                self[handle].is_queued[stage as usize] = false;
+                return Some(handle);
+            }
+        }
+    }
+
+    /// Whether agreeing or resolving has been woken since it last ran.
+    pub fn has_woken(&self) -> bool {
+        self.queues.iter().any(|queue| !queue.is_empty())
     }
 
     /// Has all of these judged again, since whatever kept us from voting on them has gone.

@@ -15,7 +15,7 @@ const WARMED_VOTES: usize = 256;
 const WARMED_KEYS: usize = WARMED_ITEMS * WARMED_VOTES;
 
 /// Of fields that lie all over it.
-pub(super) fn touch_entry(entry: &Entry) -> usize {
+fn touch_entry(entry: &Entry) -> usize {
     let Entry { stamp, talk, pending, askers, proofs, lock, charge, .. } = entry;
     let heard = talk.votes.in_first_round()
         + talk.acks.in_first_round()

@@ -15,16 +15,11 @@ pub(crate) struct Heard<'a> {
 
 /// Each replica's newest word. The bits only say when to look: a quorum is always made from the words themselves.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
+#[repr(C)]
 pub(crate) struct Words {
     /// A bit for each seat whose word is of round 0, and for each whose word is of another.
     first: u8,
     later: u8,
-    /// It goes with the verdict, long before its entry.
-    signed: Option<Box<Signed>>,
-}
-
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-struct Signed {
     rounds: [Round; REPLICAS],
     proofs: Tally<Proof>,
 }
@@ -32,8 +27,8 @@ struct Signed {
 impl Words {
     pub fn get(&self, seat: Seat) -> Option<Heard<'_>> {
         let has_spoken = (self.first | self.later) >> seat.index() & 1 == 1;
-        let signed = self.signed.as_ref().filter(|_| has_spoken)?;
-        Some(Heard { round: signed.rounds[seat.index()], proof: signed.proofs.get(seat)? })
+        let proof = has_spoken.then(|| self.proofs.get(seat))??;
+        Some(Heard { round: self.rounds[seat.index()], proof })
     }
 
     fn all(&self) -> Tally<Heard<'_>> {
@@ -47,17 +42,14 @@ impl Words {
             _ => (&mut self.later, &mut self.first),
         };
         (*gains, *loses) = (*gains | bit, *loses & !bit);
-        let signed = self.signed.get_or_insert_default();
-        signed.rounds[seat.index()] = round;
-        signed.proofs.insert(seat, proof);
+        self.rounds[seat.index()] = round;
+        self.proofs.insert(seat, proof);
     }
 
     /// Keeps a seat's word without its batch.
     pub fn detach(&mut self, seat: Seat) {
-        if let Some(signed) = &mut self.signed
-            && let Some(proof) = signed.proofs.remove(seat)
-        {
-            signed.proofs.insert(seat, proof.alone());
+        if let Some(proof) = self.proofs.remove(seat) {
+            self.proofs.insert(seat, proof.alone());
         }
     }
 
@@ -90,10 +82,9 @@ impl Words {
     /// A quorum in step, of a round that is later than `after`.
     pub(super) fn quorum(&self, after: Option<Round>) -> Option<(Round, Proofs)> {
         let round = self.full_round(after)?;
-        let Signed { rounds, proofs } = self.signed.as_deref()?;
-        let in_round = proofs.iter().filter(|(seat, _)| rounds[seat.index()] == round);
-        let quorum = Tally::from_iter(in_round).quorum(|it| it.viewpoint())?;
-        Some((round, Proofs::new(proofs.of(quorum).cloned())))
+        let heard = self.all();
+        let quorum = heard.quorum(|it| it.proof.viewpoint().filter(|_| it.round == round))?;
+        Some((round, Proofs::new(self.proofs.of(quorum).cloned())))
     }
 }
 
