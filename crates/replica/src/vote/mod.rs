@@ -302,7 +302,7 @@ fn admit_and_rule(
     admission::admit(cx, case)?;
 
     // No quota counts what a reader has listed, so that is used only once.
-    let Pending { fetching, descriptor, .. } = &mut table[handle].pending;
+    let Pending { fetching, descriptor, .. } = &mut *table[handle].pending;
     let words = Words { keys: fetching.words.keys, ranges: fetching.words.ranges.take() };
     let descriptor = descriptor.get_or_insert_with(|| describe(cx, part));
     let Survey { believed, locks } = cx.survey(&words, (header.stamp(), part, descriptor));
