@@ -114,6 +114,18 @@ class Change:
     def value(self) -> bytes | None:
         """Only for a write-once table. For another, read what the key holds now."""
 
+    @property
+    def op(self) -> str | None:
+        """The epoch's last write to it: "put", "delete" or "add". Before level 3, `None`."""
+
+    @property
+    def transaction(self) -> str | None:
+        """The id of the transaction that made that put or delete."""
+
+    @property
+    def author(self) -> str | None:
+        """The member who made it."""
+
 @final
 class Operation(Generic[_T]):
     """Something for `Client.save` or `Transaction.run` to do."""

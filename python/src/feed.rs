@@ -39,6 +39,9 @@ pub struct Change {
     key: String,
     epoch: u64,
     value: Option<Vec<u8>>,
+    op: Option<&'static str>,
+    transaction: Option<String>,
+    author: Option<String>,
 }
 
 #[pymethods]
@@ -48,9 +51,20 @@ impl Change {
     }
 }
 
-impl From<rust::Change> for Change {
-    fn from(rust::Change { key, epoch, record }: rust::Change) -> Change {
-        Change { key: key.to_string(), epoch: epoch.0, value: record.map(|(_, it)| bytes(it)) }
+impl Change {
+    fn new(
+        charter: &rust::Charter,
+        rust::Change { key, epoch, record, op }: rust::Change,
+    ) -> Change {
+        let by = op.and_then(rust::Op::authorship);
+        Change {
+            key: key.to_string(),
+            epoch: epoch.0,
+            value: record.map(|(_, it)| bytes(it)),
+            op: op.map(rust::Op::word),
+            transaction: by.map(|it| it.stamp.id.to_string()),
+            author: by.map(|it| charter.member(it.author).name.clone()),
+        }
     }
 }
 
@@ -66,7 +80,11 @@ impl Source for rust::Feed {
     }
 
     fn next(&mut self) -> BoxFuture<'_, Result<Reply, Failure>> {
-        async { Ok(Reply::of(Change::from(rust::Feed::next(self).await?))) }.boxed()
+        async {
+            let change = rust::Feed::next(self).await?;
+            Ok(Reply::of(Change::new(self.client().charter(), change)))
+        }
+        .boxed()
     }
 }
 

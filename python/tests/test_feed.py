@@ -24,6 +24,9 @@ def test_a_cursor_resumes_with_nothing_missed_or_repeated(
     resumed = cluster.client(client.name).feed(group, feed.cursor)
     changes = first + [resumed.next(PATIENCE) for _ in range(4)]
     assert [change and (change.key, change.value) for change in changes] == records
+    assert {it and (it.op, it.transaction, it.author) for it in changes} == {
+        ("put", proof.id, client.name)
+    }
     assert resumed.next(timeout=0.5) is None
 
     for start in ("oldest", "kept", proof.time):

@@ -73,11 +73,11 @@ pub use attempt::{
 pub use control::Window;
 pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{
-    Change, Charter, ClockOffset, Disclosure, Entry, Epoch, Fields, Header, Health,
-    IDEMPOTENCY_TABLE, Key, KeyRange, Kind, LOADER, Level, MemberId, Proof, ProofKind, Proposal,
-    Reason, Refusal, ReplicaId, Revocation, SecretKey, ShardId, Stamp, Stranded, Submission,
-    TableRow, TableTerms, Terms, Timestamp, TransactionId, Value, Verified, Violation, Write,
-    limits,
+    Authorship, Change, Charter, ClockOffset, Disclosure, Entry, Epoch, Fields, Header, Health,
+    IDEMPOTENCY_TABLE, Key, KeyRange, Kind, LOADER, Level, MemberId, Op, Proof, ProofKind,
+    Proposal, Reason, Refusal, ReplicaId, Revocation, SecretKey, ShardId, Stamp, Stranded,
+    Submission, TableRow, TableTerms, Terms, Timestamp, TransactionId, Value, Verified, Violation,
+    Write, limits,
 };
 pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key, read_revocation};

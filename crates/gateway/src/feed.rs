@@ -6,7 +6,7 @@ use axum::Extension;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, Sse};
 use futures::Stream;
-use ledgerline_client::{Change, Charter, Client, Feed, Start};
+use ledgerline_client::{Change, Charter, Client, Feed, Op, Start};
 use ledgerline_protocol::Version;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -56,6 +56,15 @@ pub struct Changed {
     /// The end of that epoch.
     #[schema(format = DateTime)]
     time: String,
+    /// The epoch's last write to it: `put`, `delete` or `add`. Epochs before level 3 have none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    op: Option<&'static str>,
+    /// The id of the transaction that made that put or delete.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transaction: Option<String>,
+    /// The member who made it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    author: Option<String>,
     /// Only in write-once tables. Elsewhere, read the key for what it holds now.
     #[serde(skip_serializing_if = "Option::is_none")]
     version: Option<String>,
@@ -64,11 +73,15 @@ pub struct Changed {
 }
 
 impl Changed {
-    pub fn new(charter: &Charter, Change { key, epoch, record }: Change) -> Changed {
+    pub fn new(charter: &Charter, Change { key, epoch, record, op }: Change) -> Changed {
+        let by = op.and_then(Op::authorship);
         Changed {
             key: key.to_string(),
             epoch: epoch.0,
             time: forms::date(charter.end_of(epoch)),
+            op: op.map(Op::word),
+            transaction: by.map(|it| it.stamp.id.to_string()),
+            author: by.map(|it| charter.member(it.author).name.clone()),
             version: record.as_ref().map(|(stamp, _)| forms::version(Version::Written(*stamp))),
             value: record.as_ref().map(|(_, value)| value.into()),
         }

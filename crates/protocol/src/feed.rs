@@ -1,20 +1,93 @@
 //! The change feed: which keys a shard's sealed epochs wrote, as far as one member may know.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::at_most;
 use crate::limits::SCAN_ROWS;
 use crate::table::{Segments, Table};
-use crate::{Digest, Epoch, Hasher, Key, Kind, MemberTerms, ShardId, Stamp, Value};
+use crate::{Digest, Epoch, Hasher, Key, Kind, MemberId, MemberTerms, ShardId, Stamp, Value};
 
 /// Says that a key was put, deleted or added to in an epoch, once or more.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
     pub key: Key,
     pub epoch: Epoch,
     /// Its writer's stamp and its value, if and only if the table is write-once. Any other key may
     /// have changed again, and old values are not kept: read it to learn what it holds now.
     pub record: Option<(Stamp, Value)>,
+    /// The last write to it in that epoch, if and only if the epoch is of level 3 or later.
+    pub op: Option<Op>,
+}
+
+/// What kind of write a [`Change`] ended with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Op {
+    Put(Authorship),
+    Delete(Authorship),
+    /// It names no transaction, since one id on two counters would show who had paid whom.
+    Add,
+}
+
+/// The transaction that made a write, and its author.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Authorship {
+    pub stamp: Stamp,
+    pub author: MemberId,
+}
+
+impl Op {
+    pub fn word(self) -> &'static str {
+        match self {
+            Op::Put(_) => "put",
+            Op::Delete(_) => "delete",
+            Op::Add => "add",
+        }
+    }
+
+    pub fn authorship(self) -> Option<Authorship> {
+        match self {
+            Op::Put(by) | Op::Delete(by) => Some(by),
+            Op::Add => None,
+        }
+    }
+}
+
+/// The bits of the byte that follows a change's epoch. With no op, that is the tag of an option, as at level 2.
+const HAS_RECORD: u8 = 1;
+const HAS_OP: u8 = 2;
+
+/// The end of a change, with its record or with what stands for that in a digest.
+struct Details<R>(Option<R>, Option<Op>);
+
+impl<R: BorshSerialize> BorshSerialize for Details<R> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Details(record, op) = self;
+        let bits = record.as_ref().map_or(0, |_| HAS_RECORD) | op.map_or(0, |_| HAS_OP);
+        bits.serialize(writer)?;
+        record.iter().try_for_each(|it| it.serialize(writer))?;
+        op.iter().try_for_each(|it| it.serialize(writer))
+    }
+}
+
+impl BorshSerialize for Change {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.key, self.epoch, Details(self.record.as_ref(), self.op)).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Change {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Change> {
+        let (key, epoch, bits) = <(Key, Epoch, u8)>::deserialize_reader(reader)?;
+        if bits > HAS_RECORD | HAS_OP {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let record = (bits & HAS_RECORD != 0).then(|| BorshDeserialize::deserialize_reader(reader));
+        let record = record.transpose()?;
+        let op = (bits & HAS_OP != 0).then(|| Op::deserialize_reader(reader)).transpose()?;
+        Ok(Change { key, epoch, record, op })
+    }
 }
 
 /// A place in one shard's changes, which are in order of epoch and then of key.
@@ -62,9 +135,9 @@ impl FeedPage {
     pub(crate) fn digest(&self) -> Digest {
         let mut hasher = Hasher::new("changes");
         hasher.add(&self.next);
-        for Change { key, epoch, record } in &self.changes {
+        for Change { key, epoch, record, op } in &self.changes {
             let record = record.as_ref().map(|(stamp, value)| (stamp, value.digest()));
-            hasher.add(&(key, epoch, record));
+            hasher.add(&(key, epoch, Details(record, *op)));
         }
         hasher.finish()
     }

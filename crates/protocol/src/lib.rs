@@ -69,7 +69,7 @@ pub use ed25519::Ed25519;
 pub use encoding::{DecodeError, WIRE_VERSION, decode, decode_counting, decode_stored, encode};
 pub use evidence::{Approvals, Evidence, Final, Shown};
 pub use export::{Export, SignedExport};
-pub use feed::{Change, FeedPage, FeedQuery, Place, Readable, Scope};
+pub use feed::{Authorship, Change, FeedPage, FeedQuery, Op, Place, Readable, Scope};
 pub use folder_mark::FolderMark;
 pub use freeze::{Freezes, Revocation};
 pub use hash::{Digest, Hasher};

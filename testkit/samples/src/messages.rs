@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Answer, AuditAnswer, AuditQuery, Batch, Beacon, Change, Check, CommitsPage, CommitsQuery,
-    Contents, Digest, Entries, Entry, Epoch, Evidence, FeedPage, FeedQuery, Finding, Footing,
-    Freezes, Garbled, HandOver, Handed, Header, Heading, Health, Holding, Item, KeyRange, Lack,
-    Level, Levels, Listed, Message, Page, PageQuery, Part, Peer, Phase, Place, Position, Priority,
-    Query, Quiet, Reached, Reason, Reasons, ReceiptsQuery, Refusal, Reply, Request, Rest,
+    Answer, AuditAnswer, AuditQuery, Authorship, Batch, Beacon, Change, Check, CommitsPage,
+    CommitsQuery, Contents, Digest, Entries, Entry, Epoch, Evidence, FeedPage, FeedQuery, Finding,
+    Footing, Freezes, Garbled, HandOver, Handed, Header, Heading, Health, Holding, Item, KeyRange,
+    Lack, Level, Levels, Listed, Message, Op, Page, PageQuery, Part, Peer, Phase, Place, Position,
+    Priority, Query, Quiet, Reached, Reason, Reasons, ReceiptsQuery, Refusal, Reply, Request, Rest,
     Revocation, Row, Said, Scan, Seal, Seat, Selection, ShardId, Show, Signed, Sought, Statement,
     Step, Stranded, Subject, TablePage, TableQuery, TableRow, Tallies, Target, Use, Version,
     Violation, Walk, Watermark, Welcome,
@@ -179,8 +179,14 @@ fn replies() -> Named<Reply> {
     };
     let rows = vec![Row { key: "note/r0/m0/2".into(), stamp, value: "row".into() }];
     let record = Some((stamp, "row".into()));
-    let changes = vec![Change { key: "note/r0/m0/2".into(), epoch: Epoch(1), record }];
-    let page = FeedPage { changes, next: Place::start_of(Epoch(3)) };
+    let change = Change { key: "note/r0/m0/2".into(), epoch: Epoch(1), record, op: None };
+    let by = Authorship { stamp, author: header.author() };
+    let with_ops = vec![
+        Change { op: Some(Op::Put(by)), ..change.clone() },
+        Change { op: Some(Op::Delete(by)), record: None, ..change.clone() },
+        Change { op: Some(Op::Add), record: None, ..change.clone() },
+    ];
+    let page = |changes| Box::new(FeedPage { changes, next: Place::start_of(Epoch(3)) });
     let (no, reasons) =
         (verdict(header, ShardId(0), 1, 4), vec![(Seat::wrapping(2), Reason::Closed)]);
     let audit = |answer| Reply::Audit { tag: 6, answer: Box::new(answer) };
@@ -210,7 +216,8 @@ fn replies() -> Named<Reply> {
         ("counter", answer(Answer::Entry(Entry::Counter { total: -5, adds: Digest([4; 32]) }))),
         ("rows", answer(Answer::Rows { rows, more: true })),
         ("unfinished", answer(Answer::Unfinished { through: "rec/r0/g/9".into() })),
-        ("changes", answer(Answer::Changes(Box::new(page)))),
+        ("changes", answer(Answer::Changes(page(vec![change])))),
+        ("changes-with-ops", answer(Answer::Changes(page(with_ops)))),
         ("table-page", answer(Answer::Table(TablePage { rows: vec![row], more: true }.into()))),
         ("parked", Reply::Parked { tag: 1 }),
         (

@@ -8,8 +8,9 @@ use std::time::Duration;
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::{
-    Answer, Change, Draft, Epoch, FeedPage, FeedQuery, Key, Kind, MemberId, Message, Place, Query,
-    Refusal, Reply, Request, ShardId, TableTerms, Target, Timing, Version, Write, limits,
+    Answer, Authorship, Change, Draft, Epoch, FeedPage, FeedQuery, Key, Kind, Level, MemberId,
+    Message, Op, Place, Query, Refusal, Reply, Request, ShardId, TableTerms, Target, Timing,
+    Version, Write, limits,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, World, raw, replica};
@@ -20,7 +21,7 @@ const WRITER: MemberId = MemberId(7);
 fn world_with(timing: Timing) -> World {
     let mail = TableTerms::new("mail/{to}/{id}", Kind::WriteOnce, &["to"]);
     let tables = vec![mail.read_by(&["{to}"]).written_by(&["anyone"])];
-    World::new(Setup { tables, timing, ..Setup::default() })
+    World::new(Setup { tables, timing, level: Level::THIRD, ..Setup::default() })
 }
 
 fn world() -> World {
@@ -77,6 +78,10 @@ fn changes(world: &mut World, prefix: &str, through: Epoch) -> Vec<Change> {
     pages(world, prefix, through).into_iter().flat_map(|page| page.changes).collect()
 }
 
+fn unstamped(by: Authorship) -> Op {
+    Op::Put(Authorship { stamp: Default::default(), ..by })
+}
+
 fn sizes(pages: &[FeedPage]) -> Vec<usize> {
     pages.iter().map(|page| page.changes.len()).collect()
 }
@@ -95,8 +100,12 @@ fn a_key_that_can_change_comes_once_an_epoch_and_without_a_value() {
     let second = commit(&mut world, write(Write::Delete));
     let through = seal(&mut world);
 
-    let change = |epoch| Change { key: Key::from("rec/r0/g/k"), epoch, record: None };
-    assert_eq!(changes(&mut world, "rec/r0/g/k", through), [change(first), change(second)]);
+    let told = changes(&mut world, "rec/r0/g/k", through).into_iter().map(|it| {
+        let (op, by) = (it.op.unwrap(), it.op.and_then(Op::authorship).unwrap());
+        (it.key, it.epoch, it.record, op.word(), by.author)
+    });
+    let change = |epoch, op| (Key::from("rec/r0/g/k"), epoch, None, op, WRITER);
+    assert_eq!(Vec::from_iter(told), [change(first, "put"), change(second, "delete")]);
     assert!(world.count(replica(0, 0), Event::FurtherSlice) > 0);
 }
 
@@ -111,7 +120,9 @@ fn pages_are_the_same_whatever_others_were_sent() {
         let through = seal(&mut world);
         let mut pages = pages(&mut world, "mail", through);
         // Stamps are salted.
-        pages.iter_mut().flat_map(|page| &mut page.changes).for_each(|it| it.record = None);
+        pages.iter_mut().flat_map(|page| &mut page.changes).for_each(|it| {
+            (it.record, it.op) = (None, it.op.map(|op| unstamped(op.authorship().unwrap())));
+        });
         pages
     };
     let beside_little = read(1, b"");
@@ -175,6 +186,51 @@ fn a_liar_cannot_swap_a_value_under_the_true_digest() {
         assert_eq!(value, "true".into());
     }
     assert!(swaps.get() > 0, "no liar was asked for the page itself");
+}
+
+#[test]
+fn a_liar_cannot_name_another_author_under_the_true_digest() {
+    let swaps = Rc::new(Cell::new(0));
+    for liar in ShardId(0).replicas() {
+        let mut world = world();
+        send(&mut world, "m1", 0..1, b"true");
+        let through = seal(&mut world);
+        world.corrupt(liar);
+        let swaps = swaps.clone();
+        world.rule(move |packet| {
+            if packet.is_from(liar)
+                && let Message::Reply(reply) = &mut packet.message
+                && let Reply::Answer { answer: Some(Answer::Changes(page)), .. } = reply
+                && let Some(Op::Put(by)) = &mut page.changes[0].op
+            {
+                by.author = READER;
+                swaps.update(|it| it + 1);
+            }
+            Fate::Pass
+        });
+        let op = changes(&mut world, "mail", through)[0].op.unwrap();
+        assert_eq!(op.authorship().unwrap().author, WRITER);
+    }
+    assert!(swaps.get() > 0, "no liar was asked for the page itself");
+}
+
+#[test]
+fn a_payment_names_no_transaction_and_nothing_does_before_level_3() {
+    for (level, op) in [(Level::SECOND, None), (Level::THIRD, Some(Op::Add))] {
+        let mut world = World::new(Setup { level, ..Setup::default() });
+        let writes = [
+            ("acct/m7/main", Write::Add(-5)),
+            ("acct/m0/main", Write::Add(5)),
+            ("rec/r0/g/k", Write::Delete),
+        ];
+        commit(&mut world, writes.map(|(key, write)| (key.to_owned(), write)));
+        let through = seal(&mut world);
+        assert_eq!(
+            Vec::from_iter(changes(&mut world, "acct", through).iter().map(|it| it.op)),
+            [op; 2]
+        );
+        assert_eq!(changes(&mut world, "rec", through)[0].op.is_some(), op.is_some());
+    }
 }
 
 #[test]

@@ -174,6 +174,12 @@ impl Client {
         let target = Target::Changes(Box::new(query));
         match self.link().read(target, &Reading::outside_call(None)).await {
             Ok(Answer::Changes(page)) => {
+                // Callers look its authors up in the charter.
+                let mut authors = page.changes.iter().filter_map(|it| it.op?.authorship());
+                if authors.any(|it| !self.charter().has_member(it.author)) {
+                    self.newest_charter().await?;
+                    return Err(Refusal::NotReady.into());
+                }
                 let came = self.now();
                 self.feed_rights(&prefix).check_page(asked, came).map(|()| (*page, came))
             }
@@ -243,6 +249,10 @@ impl Feed {
             last: None,
             followed: None,
         }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
     }
 
     /// Just after the last change that was returned. It also moves on while nothing changes, so

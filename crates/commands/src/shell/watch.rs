@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ledgerline_client::parse_time;
-use ledgerline_client::{Change, Error, Feed, Outage, Start};
+use ledgerline_client::{Change, Charter, Error, Feed, Op, Outage, Start};
 use ledgerline_gateway::json::{Changed, date};
 use tempfile::NamedTempFile;
 use tokio::signal::unix::{SignalKind, signal};
@@ -146,7 +146,8 @@ impl Watcher<'_> {
         } else {
             let (time, key) = (date(charter.end_of(change.epoch)), printable(change.key.as_str()));
             let value = change.record.map(|(_, value)| format!("  {}", abridged(&value)));
-            say(format!("{time}  {key}{}", value.unwrap_or_default()))?;
+            let op = change.op.map(|op| format!("  ({})", describe(op, charter)));
+            say(format!("{time}  {key}{}{}", value.unwrap_or_default(), op.unwrap_or_default()))?;
         }
         Ok(())
     }
@@ -167,6 +168,15 @@ impl Watcher<'_> {
         };
         output_file()?.iter().try_for_each(File::sync_data).context("cannot sync the output")?;
         file.keep(draft)
+    }
+}
+
+fn describe(op: Op, charter: &Charter) -> String {
+    match op.authorship() {
+        Some(by) => {
+            format!("{} by {} in {}", op.word(), charter.member(by.author).name, by.stamp.id)
+        }
+        None => op.word().into(),
     }
 }
 

@@ -90,14 +90,14 @@ fn cut(all: &[Commit], first: usize, level: Level) -> CutSlice {
     let commits = &all[first..end];
     let (stamps, writes) =
         (commits.iter().map(|it| it.header.stamp()).collect(), sorted_writes(commits));
-    let history_row = describe(commits, &writes);
+    let history_row = describe(commits, &writes, level);
     CutSlice { commits: first..end, stamps, writes, bytes, has_many_rows, history_row }
 }
 
-fn describe(commits: &[Commit], writes: &[PlacedWrite]) -> Vec<u8> {
+fn describe(commits: &[Commit], writes: &[PlacedWrite], level: Level) -> Vec<u8> {
     let headers = Vec::from_iter(commits.iter().map(|it| &it.header));
     let (keys, written): (Vec<&str>, Vec<Written>) = by_key(writes)
-        .map(|writes| (writes[0].item(commits).key.as_str(), net_effect(commits, writes)))
+        .map(|writes| (writes[0].item(commits).key.as_str(), net_effect(commits, writes, level)))
         .unzip();
     let salt =
         commits.iter().fold(&mut Hasher::new("salts"), |all, it| all.with(&it.part.salt)).finish();
@@ -128,7 +128,7 @@ pub(super) fn by_key(writes: &[PlacedWrite]) -> impl Iterator<Item = &[PlacedWri
 }
 
 /// Of one key's writes. It owes nothing to the store, so an altered row changes no report.
-fn net_effect(commits: &[Commit], writes: &[PlacedWrite]) -> Written {
+fn net_effect(commits: &[Commit], writes: &[PlacedWrite], level: Level) -> Written {
     let add = |placed: &PlacedWrite| match placed.write(commits) {
         Write::Add(amount) => Some((placed.by, *amount)),
         _ => None,
@@ -138,6 +138,7 @@ fn net_effect(commits: &[Commit], writes: &[PlacedWrite]) -> Written {
         Write::Put(value) => {
             Written::Put { by: last.by, digest: (!value.is_empty()).then(|| value.digest()) }
         }
+        Write::Delete if level >= Level::THIRD => Written::DeletedBy(last.by),
         Write::Delete => Written::Deleted,
         Write::Add(_) => Written::Added(writes.iter().filter_map(add).collect()),
     }

@@ -3,13 +3,13 @@
 //! A page depends only on the query, on the changes that its asker may read, and on the seals, which
 //! are public. So honest replicas cut it alike, and it tells nothing of anyone else's keys.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Change, Charter, Epoch, FeedPage, FeedQuery, Key, Kind, MemberId, Place, Refusal, ShardId,
-    Timestamp, limits,
+    Change, Charter, Epoch, FeedPage, FeedQuery, Key, Kind, Level, MemberId, Op, Place, Refusal,
+    ShardId, Timestamp, limits,
 };
 
 use crate::context::Context;
@@ -26,7 +26,7 @@ const LEAST_EPOCH_WEIGHT: u32 = 512;
 
 /// The first changes in a run of whole epochs: no more than fit in a page.
 struct Span {
-    changed: BTreeSet<(Epoch, Key)>,
+    changed: BTreeMap<(Epoch, Key), Option<Op>>,
     last: Epoch,
     weight: u32,
     bytes_read: usize,
@@ -37,12 +37,31 @@ impl Span {
         self.changed.len() == limits::SCAN_ROWS
     }
 
-    /// Slices end where other members' writes make them, so their order must not show.
-    fn add(&mut self, key: &str) {
-        self.changed.insert((self.last, key.into()));
+    /// Slices end where other members' writes make them, so their order must not show. A key's last write stands.
+    fn add(&mut self, key: Key, op: Option<Op>) {
+        self.changed.insert((self.last, key), op);
         if self.changed.len() > limits::SCAN_ROWS {
             self.changed.pop_last();
         }
+    }
+
+    /// Takes in the keys of a slice that are `wanted`, or fails if it is damaged.
+    fn add_slice(&mut self, row: &[u8], level: Level, wanted: impl Fn(&str) -> bool) -> Option<()> {
+        let (mut found, mut place) = (Vec::new(), 0);
+        schema::visit_keys_of_slice(row, |key| {
+            // It may take only a few bytes of the row.
+            self.bytes_read += key.len();
+            if wanted(key) {
+                found.push((place, Key::from(key)));
+            }
+            place += 1;
+        })?;
+        let mut ops = match level >= Level::THIRD && !found.is_empty() {
+            true => schema::ops_of_slice(row, found.iter().map(|(place, _)| *place))?.into_iter(),
+            false => Default::default(),
+        };
+        found.into_iter().for_each(|(_, key)| self.add(key, ops.next()));
+        Some(())
     }
 
     /// Takes in the next epoch, unless the span is long enough or the history has a gap.
@@ -104,8 +123,8 @@ impl FeedRead {
 
 /// It is not whole if it has read more than the `bill` allows.
 fn span(read: &FeedRead, bill: &Bill, shows: impl Fn(&str) -> bool) -> Span {
-    let FeedRead { query, store, .. } = read;
-    let (changed, last) = (BTreeSet::new(), query.from.epoch - 1);
+    let FeedRead { query, store, charter: (chain, _), .. } = read;
+    let (changed, last) = (BTreeMap::new(), query.from.epoch - 1);
     let mut span = Span { changed, last, weight: 0, bytes_read: 0 };
     let (from, before) =
         (schema::history(query.from.epoch, 0), schema::history(query.through + 1, 0));
@@ -120,14 +139,9 @@ fn span(read: &FeedRead, bill: &Bill, shows: impl Fn(&str) -> bool) -> Span {
         if schema::history_place(row).is_none_or(|(epoch, _)| epoch != span.last) {
             return ControlFlow::Break(());
         }
-        let is_whole = schema::visit_keys_of_slice(value, |key| {
-            // It may take only a few bytes of the row.
-            span.bytes_read += key.len();
-            if shows(key) && query.from.precedes(span.last, key) {
-                span.add(key);
-            }
-        });
-        if is_whole.is_none() {
+        let (epoch, level) = (span.last, chain.level_at(chain.end_of(span.last - 1)));
+        let wanted = |key: &str| shows(key) && query.from.precedes(epoch, key);
+        if span.add_slice(value, level, wanted).is_none() {
             bill.note_damage();
         }
         ControlFlow::Continue(())
@@ -138,7 +152,7 @@ fn span(read: &FeedRead, bill: &Bill, shows: impl Fn(&str) -> bool) -> Span {
 /// A write-once record is the same at every later seal, so the newest state supplies it.
 fn fill(store: &dyn Snapshot, span: Span, kind: Kind, bill: &Bill) -> Result<FeedPage, Refusal> {
     let (mut changes, mut bytes, mut is_cut) = (Vec::new(), 0, span.is_full());
-    for (epoch, key) in span.changed {
+    for ((epoch, key), op) in span.changed {
         if bytes > limits::SCAN_BYTES {
             is_cut = true;
             break;
@@ -155,7 +169,7 @@ fn fill(store: &dyn Snapshot, span: Span, kind: Kind, bill: &Bill) -> Result<Fee
             Some(_) => return Err(Refusal::NotReady),
         };
         bytes += record.as_ref().map_or(0, |(_, value)| value.len());
-        changes.push(Change { key, epoch, record });
+        changes.push(Change { key, epoch, record, op });
     }
     let cut = changes.last().filter(|_| is_cut).map(Place::after);
     Ok(FeedPage { changes, next: cut.unwrap_or(Place::start_of(span.last + 1)) })

@@ -50,7 +50,7 @@ enum Effect {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LastWrite {
     epoch: Epoch,
-    /// The history does not say who deleted a key, so for that it is the last in its slice.
+    /// Before level 3 the history does not say who deleted a key, so for that it is the last in its slice.
     stamp: Stamp,
     effect: Effect,
 }
@@ -59,7 +59,7 @@ impl LastWrite {
     pub fn new(epoch: Epoch, stamps: &[Stamp], written: &Written) -> LastWrite {
         let (by, effect) = match written {
             Written::Put { by, .. } => (Some(by), Effect::Put),
-            Written::Deleted => (None, Effect::Deleted),
+            Written::Deleted | Written::DeletedBy(_) => (None, Effect::Deleted),
             Written::Added(adds) => (adds.last().map(|(by, _)| by), Effect::Added),
         };
         LastWrite { epoch, stamp: stamps[by.map_or(stamps.len() - 1, |by| (*by).into())], effect }

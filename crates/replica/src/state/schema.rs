@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Digest, Entry, Epoch, Hasher, Header, Key, Owned, PublicKey, ReplicaId, Seal, Selection, Stamp,
-    Timestamp, Value, Version, Write, encode, limits,
+    Authorship, Digest, Entry, Epoch, Hasher, Header, Key, Op, Owned, PublicKey, ReplicaId, Seal,
+    Selection, Stamp, Timestamp, Value, Version, Write, encode, limits,
 };
 
 use super::recent::Watermarks;
@@ -385,6 +385,8 @@ pub(crate) enum Written {
     },
     Deleted,
     Added(Vec<(u16, i64)>),
+    /// From level 3, in place of [`Deleted`](Self::Deleted).
+    DeletedBy(u16),
 }
 
 const SLICE_VARIANT: u8 = 1;
@@ -459,12 +461,38 @@ pub(crate) fn visit_keys_of_slice(row: &[u8], visit: impl FnMut(&str)) -> Option
 
 /// The headers of an encoded [`History::Slice`]. Its keys, which can be far more, are only passed.
 pub(crate) fn headers_of_slice(row: &[u8]) -> Option<Vec<Header>> {
+    Vec::deserialize(&mut after_keys(row)?).ok()
+}
+
+/// What an encoded [`History::Slice`] did to the keys at these `places`, which ascend. It hashes only their headers.
+pub(crate) fn ops_of_slice(row: &[u8], places: impl Iterator<Item = usize>) -> Option<Vec<Op>> {
+    let (mut rest, mut headers) = (after_keys(row)?, Vec::new());
+    for _ in 0..u32::deserialize(&mut rest).ok()? {
+        headers.push(rest);
+        Header::pass(&mut rest).ok()?;
+    }
+    let authorship = |by: u16| {
+        let header = Header::deserialize(&mut &**headers.get(usize::from(by))?).ok()?;
+        Some(Authorship { stamp: header.stamp(), author: header.author() })
+    };
+    let count = u32::deserialize(&mut rest).ok()?;
+    let mut all = (0..count).map_while(|_| Written::deserialize(&mut rest).ok()).enumerate();
+    let op = |place| match all.find(|(it, _)| *it == place)?.1 {
+        Written::Put { by, .. } => authorship(by).map(Op::Put),
+        Written::DeletedBy(by) => authorship(by).map(Op::Delete),
+        Written::Added(_) => Some(Op::Add),
+        Written::Deleted => None,
+    };
+    places.map(op).collect()
+}
+
+fn after_keys(row: &[u8]) -> Option<&[u8]> {
     let mut rest = row.strip_prefix(&[SLICE_VARIANT])?;
     for _ in 0..u32::deserialize(&mut rest).ok()? {
         let (_, length) = <(u8, u16)>::deserialize(&mut rest).ok()?;
         rest = rest.get(length.into()..)?;
     }
-    Vec::deserialize(&mut rest).ok()
+    Some(rest)
 }
 
 /// How far the store has come. It changes in the same batch as the rows that it describes.

@@ -22,7 +22,7 @@ impl Writers {
         };
         self.0.extend(keys.iter().zip(written).filter_map(|(key, written)| match written {
             Written::Put { by, .. } => Some(hash(key, headers.get(usize::from(by))?)),
-            Written::Deleted | Written::Added(_) => None,
+            Written::Deleted | Written::DeletedBy(_) | Written::Added(_) => None,
         }));
         keys.len()
     }

@@ -356,7 +356,7 @@ impl Commits {
             match written {
                 Written::Put { by, .. } => credit(by)?,
                 Written::Added(adds) => adds.into_iter().try_for_each(|(by, _)| credit(by))?,
-                Written::Deleted => deleted.push(key),
+                Written::Deleted | Written::DeletedBy(_) => deleted.push(key),
             }
         }
         Some(Commits { transactions, deleted, is_sealed: true })

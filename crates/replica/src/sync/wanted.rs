@@ -49,7 +49,7 @@ impl Replayed {
             Written::Put { by, digest } => {
                 Some((stamp(by), digest.unwrap_or_else(|| Value::empty().digest())))
             }
-            Written::Deleted => None,
+            Written::Deleted | Written::DeletedBy(_) => None,
             Written::Added(adds) => {
                 let counter = self
                     .counters

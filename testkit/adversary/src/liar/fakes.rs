@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Answer, Change, Contents, Entry, FeedPage, Header, MemberId, Part, Place, Reason, Row, Seat,
-    Signature, Signatures, Stamp, TablePage, TableRow, Timestamp, TransactionId, Value, Violation,
-    Write,
+    Answer, Change, Contents, Entry, FeedPage, Header, MemberId, Op, Part, Place, Reason, Row,
+    Seat, Signature, Signatures, Stamp, TablePage, TableRow, Timestamp, TransactionId, Value,
+    Violation, Write,
 };
 use rand::RngExt;
 
@@ -88,11 +88,15 @@ pub fn certificate(signature: &Signature, under_every_seat: bool) -> Signatures 
     Seat::all().map(|other| Signature { seat: seat(other), ..signature.clone() }).collect()
 }
 
-/// Hides a change, repeats one, swaps a value, makes a change up, or skips what comes next.
+/// Hides a change, repeats one, swaps a value or an op, makes a change up, or skips what comes next.
 fn feed_page(wire: &mut Wire, mut page: FeedPage) -> FeedPage {
     match page.changes.pop() {
         Some(_) if wire.one_in(4) => {}
         Some(last) if wire.one_in(3) => page.changes.extend([last.clone(), last]),
+        Some(last) if last.op.is_some() && wire.one_in(3) => {
+            let by = last.op.and_then(Op::authorship);
+            page.changes.push(Change { op: by.map(Op::Delete), ..last });
+        }
         Some(last) if wire.one_in(2) => {
             let stamp = last.record.as_ref().map(|(stamp, _)| *stamp).unwrap_or_default();
             page.changes.push(Change { record: Some((stamp, value(wire))), ..last });

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{Change, FeedPage, FeedQuery, Kind, MemberId, Place, Write};
+use ledgerline_protocol::{
+    Authorship, Change, FeedPage, FeedQuery, Kind, Level, MemberId, Op, Place, Write,
+};
 
 use super::Auditor;
 
@@ -31,7 +33,10 @@ impl Auditor {
     fn changes(&self, asker: MemberId, query: &FeedQuery) -> Vec<Change> {
         let prefix = format!("{}/", query.prefix.as_str().trim_end_matches('/'));
         let mut changes = BTreeMap::new();
-        for case in self.cases().filter(|case| case.is_committed()) {
+        let mut committed = Vec::from_iter(self.cases().filter(|case| case.is_committed()));
+        committed.sort_by_key(|case| case.header.stamp());
+        for case in committed {
+            let by = Authorship { stamp: case.header.stamp(), author: case.header.author() };
             let epoch = self.charter.epoch_of(case.header.ts());
             let parts = case.parts.values().filter(|part| part.charter_record().is_none());
             for (key, write) in
@@ -45,11 +50,17 @@ impl Auditor {
                     }
                     _ => None,
                 };
+                let op = match write {
+                    _ if self.charter.level_at(case.header.ts()) < Level::THIRD => None,
+                    Write::Put(_) => Some(Op::Put(by)),
+                    Write::Delete => Some(Op::Delete(by)),
+                    Write::Add(_) => Some(Op::Add),
+                };
                 if format!("{key}/").starts_with(&prefix)
                     && location.is_in(query.shard)
                     && location.may_read(self.charter.member(asker))
                 {
-                    changes.insert((epoch, key), Change { key: key.clone(), epoch, record });
+                    changes.insert((epoch, key), Change { key: key.clone(), epoch, record, op });
                 }
             }
         }
