@@ -18,10 +18,10 @@ use crate::error::Error;
 use crate::link::Commit;
 use crate::time::{in_time, now};
 
-/// After so many stale checks it takes locks, which no stream of writers can starve. Locks are of
-/// no use on a busy counter, so one that reads a counter tries for longer.
+/// After so many stale checks it takes locks. Those are of no use on a busy counter, and in a slot they only make an
+/// attempt longer, so one that can have a pause or a slot tries for longer.
 const STALE_CHECKS: u32 = 3;
-const STALE_CHECKS_OF_COUNTERS: u32 = 10;
+const STALE_CHECKS_WITH_HELP: u32 = 10;
 
 /// After so many, its counters are taken to be busy. So they are after one that has waited for a stalled add.
 const STALE_CHECKS_BEFORE_PAUSE: u32 = 2;
@@ -54,7 +54,8 @@ impl Run<'_> {
         let is_counter = |(key, _): &(&Key, &Entry)| self.link.expect_counter(key, true).is_ok();
         let counters = reads.seen.iter().filter(is_counter);
         let counters = BTreeMap::from_iter(counters.map(|(key, it)| (key.clone(), it.clone())));
-        let tries = if counters.is_empty() { STALE_CHECKS } else { STALE_CHECKS_OF_COUNTERS };
+        let has_help = !counters.is_empty() || self.losses.needs_slot();
+        let tries = if has_help { STALE_CHECKS_WITH_HELP } else { STALE_CHECKS };
         if self.checks.stale < tries {
             let busy = counters.keys().filter(|_| self.checks.stale >= STALE_CHECKS_BEFORE_PAUSE);
             match self.check(&draft, busy.cloned().collect()).await? {
@@ -85,8 +86,8 @@ impl Run<'_> {
         let (deadline, timing) = (self.reading_deadline(), self.link.charter().timing());
         self.checks.ran_for = now().since(self.retry.began);
         // Waiting for a pause is no load, and says nothing of the load.
-        let is_timed = busy.is_empty();
-        let demand = if is_timed { Some(self.demand(Trip::Check, draft).await?) } else { None };
+        let is_measured = busy.is_empty();
+        let demand = if is_measured { Some(self.demand(Trip::Check, draft).await?) } else { None };
         in_time(deadline)?;
         // A replica clears no one in an epoch that it has closed.
         let oldest = self.link.now() - timing.close_after() / 2;
@@ -98,7 +99,7 @@ impl Run<'_> {
         }
         let sent_at = Instant::now();
         let result = self.call.check(demand, check, self.began_after, deadline).await?;
-        if is_timed {
+        if is_measured {
             self.checks.round_trip = sent_at.elapsed();
         }
         Ok(result)
@@ -135,12 +136,12 @@ impl Run<'_> {
         let Checks { round_trip, ran_for, .. } = self.checks;
         self.checks = Checks { stale, not_before, round_trip, ran_for, ..Checks::default() };
         if !counters.is_empty()
-            && (STALE_CHECKS_BEFORE_PAUSE..STALE_CHECKS_OF_COUNTERS).contains(&stale)
+            && (STALE_CHECKS_BEFORE_PAUSE..STALE_CHECKS_WITH_HELP).contains(&stale)
         {
             let earliest = self.link.now() + self.notice();
             let to_run = timing.grace() / 8 + ran_for * 3 / 2;
             let wait = Pause::next(timing, earliest).begins.since(earliest + to_run);
-            (self.checks.known, self.checks.is_paused) = (counters, true);
+            (self.checks.known, self.checks.is_timed) = (counters, true);
             tokio::time::sleep(wait.min(self.reading_deadline().since(now()))).await;
         }
         again()

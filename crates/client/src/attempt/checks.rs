@@ -19,8 +19,8 @@ pub(super) struct Checks {
     pub confirmed: Option<(u32, Timestamp, ReadWriteSet)>,
     /// The latest attempt went to the vote, which needs the newest version of a counter.
     pub has_voted: bool,
-    /// The latest attempt, or the next, is timed for a pause or follows one.
-    pub is_paused: bool,
+    /// The latest attempt, or the next, is timed for a pause or a slot, or follows one.
+    pub is_timed: bool,
     /// How long the last check that waited for no pause took, and the last attempt before its check.
     pub round_trip: Duration,
     pub ran_for: Duration,
@@ -38,7 +38,7 @@ impl Checks {
     }
 
     pub fn note_vote(&mut self) {
-        (self.has_voted, self.is_paused, self.confirmed) = (true, false, None);
+        (self.has_voted, self.is_timed, self.confirmed) = (true, false, None);
     }
 
     pub fn take_known(&mut self) -> BTreeMap<Key, Entry> {

@@ -7,6 +7,7 @@ use ledgerline_protocol::{Key, Use};
 use super::read_write_set::ReadWriteSet;
 use super::run::Run;
 use super::view::View;
+use crate::control::{Setback, Source};
 
 impl Run<'_> {
     /// The records and ranges that an attempt has read. Counters have their pauses.
@@ -18,11 +19,12 @@ impl Run<'_> {
     }
 
     /// An attempt has lost to another client.
-    pub fn note_loss(&mut self, rw_set: &ReadWriteSet) {
+    pub fn note_loss(&mut self, setback: &Setback, rw_set: &ReadWriteSet) {
         self.losses.note(rw_set);
         if self.retry.needs_priority(self.link.charter().timing()) && self.link.offers_priority() {
             self.losses.uses = self.uses(rw_set);
             self.call.ask_for_priority(self.losses.uses.clone());
+            self.checks.is_timed |= setback.source == Source::Check && self.losses.needs_slot();
         }
     }
 

@@ -26,7 +26,7 @@ impl Run<'_> {
         }
         let next = self.retry.after(&setback, self.call.take_waited_for_key(), now());
         if let Next::Contest { .. } = next {
-            self.note_loss(rw_set);
+            self.note_loss(&setback, rw_set);
         }
         match next {
             Next::Fail(error) => Err(error.named(self.link.charter())),

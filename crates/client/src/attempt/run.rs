@@ -94,9 +94,9 @@ impl<'a> Run<'a> {
     }
 
     /// Until when it may begin an attempt, and read. A check leaves no outcome to wait for, and the one
-    /// pause that a hostile payer cannot spoil may be a whole cycle away.
+    /// pause that a hostile payer cannot spoil may be a whole cycle away. So may a slot.
     pub fn reading_deadline(&self) -> Timestamp {
-        if self.checks.is_paused {
+        if self.checks.is_timed {
             self.retry.deadlines.outcome
         } else {
             self.retry.deadlines.sending

@@ -234,7 +234,7 @@ impl Retry {
     }
 
     /// Fits a `pause` to the slots, given the replicas' `clock`. A write that has made way is back when the slot ends.
-    /// A call that `needs_slot` misses no slot by pausing, nor by an attempt that would run into one.
+    /// A call that `needs_slot` misses no slot by pausing, nor by an attempt that may run into one.
     pub fn fit_to_slot(
         &self,
         pause: Duration,
@@ -248,7 +248,9 @@ impl Retry {
             (true, false) => Duration::ZERO,
             _ if !needs_slot || self.met_outage => pause,
             (false, true) => pause.min(BACK_OFF_FIRST),
-            _ if pause + ran_for > begins_in && self.ended + begins_in < self.deadlines.sending => {
+            _ if pause + 2 * ran_for > begins_in
+                && self.ended + begins_in < self.deadlines.sending =>
+            {
                 begins_in
             }
             _ => pause,
@@ -358,6 +360,32 @@ mod tests {
     #[test]
     fn an_abort_for_which_no_two_replicas_gave_a_reason_is_not_called_a_conflict() {
         assert_eq!(after(&[(3_000, aborted(None))], false).cause(), Outage::TimedOut.into());
+    }
+
+    #[test]
+    fn a_call_needs_priority_after_two_losses_or_a_slow_one_and_not_for_making_way() {
+        let [lost, yielded] = [Reason::StaleRead, Reason::Priority].map(|it| aborted(Some(it)));
+        let needs = |attempts: &[_]| after(attempts, false).needs_priority(&Timing::default());
+        assert!(!needs(&[(50, lost.clone())]));
+        assert!(needs(&[(50, lost.clone()), (50, lost.clone())]) && needs(&[(500, lost)]));
+        assert!(!needs(&[(300, yielded.clone()), (300, yielded)]));
+    }
+
+    #[test]
+    fn pauses_are_fitted_to_the_slots() {
+        let fitted = |reason, needs_slot, clock_ms: u64| {
+            let (retry, clock) =
+                (after(&[(50, aborted(Some(reason)))], false), Timestamp(clock_ms * 1_000));
+            retry
+                .fit_to_slot(Duration::from_millis(200), needs_slot, (&Timing::default(), clock))
+                .as_millis()
+        };
+        assert_eq!([100, 300, 500].map(|it| fitted(Reason::Priority, false, it)), [200, 100, 0]);
+        assert_eq!(
+            [100, 500, 750, 900].map(|it| fitted(Reason::StaleRead, true, it)),
+            [2, 200, 250, 100]
+        );
+        assert_eq!([100, 900].map(|it| fitted(Reason::StaleRead, false, it)), [200; 2]);
     }
 
     #[test]
