@@ -2,7 +2,7 @@
 """Runs calls at busy records on real processes, in two shards that each have a silent liar.
 
     scripts/rivals.py steps 30                  # reads of 2 to 20 records in 2 to 5 steps, at a round trip of 30 ms
-    scripts/rivals.py hot 10 --rate 150         # updates of one record, which shows its capacity
+    scripts/rivals.py hot 10 --rate 150         # updates of one record, which shows its capacity, and a few reads
     scripts/rivals.py pairs 10 --rate 100       # updates of two of 20 records, in either order
 
 In `steps`, each of the 20 records is also written 5 times a second. journal/priority.md has the results.
@@ -49,6 +49,8 @@ def pairs(per_s: float, seconds: float) -> Iterator[Call]:
 def hot(per_s: float, seconds: float) -> Iterator[Call]:
     for number, time in enumerate(arrivals(per_s, seconds)):
         yield time, "updates", [[["update", RECORDS[0], BYTES], ["put", f"rec/r1/own/{number}", BYTES]]]
+    for time in arrivals(3, seconds):
+        yield time, "reads", [[["get", RECORDS[0]]], [["get", RECORDS[1]]]]
 
 
 def trace(calls: list[Call]) -> Iterator[dict[str, Any]]:

@@ -22,10 +22,10 @@ pub(crate) struct Priorities {
 }
 
 impl Priorities {
-    /// `key` is as `shard` stores it.
+    /// `key` is as `shard` stores it. A use that is known outranks a wait.
     pub fn add(&mut self, call: Tag, shard: ShardId, key: Key, how: Use) {
         let keys = self.calls.entry(call).or_default().shards.entry(shard).or_default();
-        if keys.len() < PART_KEYS || keys.contains_key(&key) {
+        if keys.get(&key).map_or(keys.len() < PART_KEYS, |_| how != Use::Wait) {
             keys.insert(key, how);
         }
         self.changed.insert((call, shard));

@@ -230,14 +230,10 @@ impl Session {
             let Ok(shard) = how.target(&key).shard(placing) else { continue };
             let key = match how {
                 Use::Scan => placing.stored_range(&KeyRange::prefix(key), shard).prefix,
-                Use::Read | Use::Update => key,
+                Use::Read | Use::Update | Use::Wait => key,
             };
             self.priorities.add(call, shard, key, how);
         }
-    }
-
-    pub fn has_priority(&self, call: Tag) -> bool {
-        self.priorities.has(call)
     }
 
     /// Says whether the call had any.

@@ -28,13 +28,16 @@ pub enum Use {
     Update,
     /// The key is the prefix of a range that it scans. It goes before every write under that prefix.
     Scan,
+    /// Its read of the record is held up, and it may yet turn out to update it. So it takes no one's turn, and goes
+    /// only before the writes that have not read the record.
+    Wait,
 }
 
 impl Use {
     /// The read that shows which shard to ask, and whether a member has the right.
     pub fn target(self, key: &Key) -> Target {
         match self {
-            Use::Read | Use::Update => Target::Key(key.clone()),
+            Use::Read | Use::Update | Use::Wait => Target::Key(key.clone()),
             Use::Scan => Target::Range { range: KeyRange::prefix(key.clone()).into(), limit: 0 },
         }
     }

@@ -156,7 +156,6 @@ impl Run<'_> {
 
     async fn save(&mut self, rw_set: &ReadWriteSet) -> Result<Effect, Setback> {
         self.take_turn(rw_set)?;
-        self.renew_priority(rw_set);
         if self.has_company()
             && let Some(outcome) = Box::pin(self.join(rw_set)).await
         {

@@ -20,19 +20,15 @@ impl Run<'_> {
 
     /// An attempt has lost to another client.
     pub fn note_loss(&mut self, setback: &Setback, rw_set: &ReadWriteSet) {
+        // It does not show what the call writes, and the read that failed has asked for itself.
+        if rw_set.failed_read.is_some() {
+            return;
+        }
         self.losses.note(rw_set);
         if self.retry.needs_priority(self.link.charter().timing()) && self.link.offers_priority() {
             self.losses.uses = self.uses(rw_set);
             self.call.ask_for_priority(self.losses.uses.clone());
             self.checks.is_timed |= setback.source == Source::Check && self.losses.needs_slot();
-        }
-    }
-
-    /// Only now is it known which of its records an attempt writes, and its own priority must not refuse those.
-    pub fn renew_priority(&self, rw_set: &ReadWriteSet) {
-        if !rw_set.writes.is_empty() {
-            let update = |key: &Key| (key.clone(), Use::Update);
-            self.call.renew_priority(|| rw_set.updates().map(update).collect());
         }
     }
 

@@ -137,18 +137,6 @@ impl Call {
         self.driver.tell(move |session| session.ask_for_priority(call, uses));
     }
 
-    /// The same, if it has some already.
-    pub fn renew_priority(&self, uses: impl FnOnce() -> Vec<(Key, Use)>) {
-        if self.may_have_priority.load(Relaxed) {
-            let (call, uses) = (self.number, uses());
-            self.driver.tell(move |session| {
-                if session.has_priority(call) {
-                    session.ask_for_priority(call, uses);
-                }
-            });
-        }
-    }
-
     /// It has asked for priority, or one of its reads has taken so long that it may have.
     pub fn note_priority(&self) {
         self.may_have_priority.store(true, Relaxed);

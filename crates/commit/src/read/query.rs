@@ -200,7 +200,7 @@ impl Read {
             |_: &Tag| (self.is_held() || self.disagreements > 0) && !self.is_of_a_seal();
         let Some(call) = self.call.filter(is_beaten) else { return };
         let (key, how) = match &self.query.target {
-            Target::Key(key) => (key, Use::Read),
+            Target::Key(key) => (key, Use::Wait),
             Target::Turn { key, .. } => (key, Use::Update),
             Target::Range { range, .. } => (&range.prefix, Use::Scan),
             Target::Counter { .. } | Target::Changes(_) | Target::Table(_) => return,

@@ -94,6 +94,7 @@ impl Priorities {
         match item.access() {
             Access::Read | Access::Add => false,
             Access::Write if any(key, Use::Update) => item.read.is_none(),
+            Access::Write if item.read.is_none() && any(key, Use::Wait) => true,
             Access::Write => {
                 any(key, Use::Read) || item.key.prefixes().any(|it| any(it, Use::Scan))
             }

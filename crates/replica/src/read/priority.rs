@@ -48,7 +48,7 @@ fn has_right(cx: &Context, member: MemberId, key: &Key, how: Use) -> bool {
 fn is_busy(cx: &Context, key: &Key, how: Use) -> bool {
     let locks = cx.ledger.locks();
     match how {
-        Use::Read | Use::Update => locks.changes(key).next().is_some(),
+        Use::Read | Use::Update | Use::Wait => locks.changes(key).next().is_some(),
         Use::Scan => locks.written_in(&KeyRange::prefix(key.clone())).next().is_some(),
     }
 }

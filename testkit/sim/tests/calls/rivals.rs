@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use ledgerline_client::Error;
-use ledgerline_protocol::{Draft, Level, MemberId, Version};
+use ledgerline_commit::{Breadth, Done};
+use ledgerline_protocol::{Answer, Check, Draft, Level, MemberId, Query, Target, Use, Version};
 use ledgerline_sim::{Setup, Ticket, ms, replica};
 use rand::RngExt;
 
@@ -120,4 +121,64 @@ fn past_that_limit_they_end_as_conflicts_and_in_nothing_else() {
     println!("{} of {} failed", errors.len(), ended.len());
     assert!(errors.iter().all(|it| *it == Error::Conflict), "{errors:?}");
     assert!(errors.len() < ended.len() * 4 / 5);
+}
+
+/// Reads and checks both `keys` with priority, for as long as a call may. Says whether that was cleared.
+fn read_beside(calls: &mut Calls, keys: [&str; 2], offer: impl Fn(&mut Calls)) -> bool {
+    let (reader, deadline) = (MemberId(39), calls.world.now() + ms(4_500));
+    let wait = |calls: &mut Calls, ticket| loop {
+        if let Some(done) = calls.world.done(ticket) {
+            return done.clone();
+        }
+        offer(calls);
+        calls.tick();
+    };
+    while calls.world.now() < deadline {
+        calls.world.ask_for_priority(
+            reader,
+            u64::MAX,
+            keys.map(|it| (it.into(), Use::Read)).into(),
+        );
+        let query = |key: &str| Query { target: Target::Key(key.into()), at: None };
+        let tickets = keys.map(|key| calls.world.start_read(reader, query(key), Breadth::Wide));
+        let versions =
+            keys.into_iter().zip(tickets).map(|(key, ticket)| match wait(calls, ticket) {
+                Done::Read(Ok(Answer::Entry(entry))) => Some((key.into(), entry.version())),
+                _ => None,
+            });
+        let Some(reads) = versions.collect() else { continue };
+        let ticket =
+            calls.world.start_check(reader, Check::new(calls.world.now(), reads, Vec::new()));
+        if let Done::Checked(Ok(_)) = wait(calls, ticket) {
+            return true;
+        }
+    }
+    false
+}
+
+/// Each of two records is offered so many updates a second, and can take 33.
+fn reads_beside_updates(per_s: u32) -> [bool; 4] {
+    let (mut calls, keys) = (two_shards(10), ["rec/r0/busy/x", "rec/r1/busy/y"]);
+    let offer = |calls: &mut Calls| {
+        if calls.random.random_ratio(2 * per_s, 1_000) {
+            let (member, key) = (calls.random.random_range(0..39), calls.random.random_range(0..2));
+            calls.start(member, [keys[key].into()]);
+        }
+    };
+    for _ in 0..2_000 {
+        offer(&mut calls);
+        calls.tick();
+    }
+    [(); 4].map(|()| read_beside(&mut calls, keys, offer))
+}
+
+#[test]
+fn records_whose_updates_keep_them_mostly_busy_can_be_read_together() {
+    assert_eq!(reads_beside_updates(25), [true; 4]);
+}
+
+#[test]
+#[should_panic(expected = "bug 590:")]
+fn so_can_records_that_are_offered_more_updates_than_they_take() {
+    assert_eq!(reads_beside_updates(100), [true; 4], "bug 590: their updates have priority too");
 }

@@ -62,12 +62,14 @@ fn a_readers_priority_refuses_every_write_until_it_is_ended() {
 }
 
 #[test]
-fn an_updates_priority_refuses_only_blind_writes() {
-    let mut world = world();
-    let read = make_busy(&mut world, X);
-    ask(&mut world, RIVAL, 0, &[(X, Use::Update)]);
-    assert_yields(&mut world, HONEST, blind(X));
-    world.run(HONEST, draft([(X, read)], [(X, put("updated"))]));
+fn that_of_an_update_or_of_a_read_that_waits_refuses_only_blind_writes() {
+    for how in [Use::Update, Use::Wait] {
+        let mut world = world();
+        let read = make_busy(&mut world, X);
+        ask(&mut world, RIVAL, 0, &[(X, how)]);
+        assert_yields(&mut world, HONEST, blind(X));
+        world.run(HONEST, draft([(X, read)], [(X, put("updated"))]));
+    }
 }
 
 #[test]
