@@ -58,12 +58,26 @@ had expected none, or every second claim of a patient and a hospital would be gu
 
 ## The result
 
-`bench --shards 2 --patients 3 --rate 500 --seconds 12 --seed 1`, one run each on four cores of a busy machine. Every audit was clean.
+`bench --shards 2 --patients 3 --rate 500 --seconds 12 --seed 1`, on four cores of a busy machine. Every audit was clean.
 
-| round trip | before: saved, conflicts, orphaned | excerpts alone | with the rest | its p99 |
+| round trip | before: saved, conflicts, orphaned | excerpts alone | with the rest | its p99, in each run |
 |---|---|---|---|---|
-| 0 ms | 62.9%, 1,617, 600 | 100% | | |
-| 10 ms | 65.0%, 1,486, 608 | | 100% | 174 ms |
-| 70 ms | 50.5%, 2,044, 913 | 61.4%, 1,797, 509 | 100% | 653 ms |
+| 0 ms | 62.9%, 1,617, 600 | 100% | 100% | 457 ms |
+| 10 ms | 65.0%, 1,486, 608 | not run | 100%, twice | 174, 592 ms |
+| 70 ms | 50.5%, 2,044, 913 | 61.4%, 1,797, 509 | 100%, twice | 653, 768 ms |
 
-The orphans were payments of claims whose rulings had been lost. No debit of an insurer's account was seen to conflict.
+The machine's load was 20 to 36 in the first two columns and 60 to 80 in the last, so the times say little. Orphans came only with conflicts,
+as a payment does whose ruling has been lost. No debit of an insurer's account was seen to conflict.
+
+On 32 idle cores, `bench --shards 2 --rate 10400 --seconds 8 --liars mixed --hostile-percent 6` ran alternately on the commit before these
+changes and on the one after. Each run had 83,334 calls, and a clean audit.
+
+| | before | after |
+|---|---|---|
+| conflicts and orphans | 19, 6, 11 | 1, 2, 7 |
+| p99 in ms | 258, 176, 265 | 152, 136, 161 |
+| attempts for each call | 1.026, 1.019, 1.022 | 1.008, 1.007, 1.008 |
+| reads for each call | 2.84, 2.70, 2.71 | 2.45, 2.45, 2.44 |
+| a replica's µs for each part | 146, 138, 153 | 131, 131, 131 |
+
+**The conflicts that are left were not traced.** The traces above had no attackers. Nor was the hashing of an itemised part timed by itself.
