@@ -29,6 +29,7 @@ mod staging;
 mod stream;
 mod tails;
 mod tls;
+mod traffic;
 
 pub use cadence::Cadence;
 pub use endpoint::{Endpoint, Event, lane_of};
