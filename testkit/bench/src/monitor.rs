@@ -20,6 +20,9 @@ use crate::slice::Slice;
 /// How long a replica may take to start, to recover from a fault, or to seal.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
 
+/// The name of the thread on which a generator's hostile clients run.
+pub(crate) const HOSTILE_THREAD: &str = "hostile";
+
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const SAMPLE_EVERY: Duration = Duration::from_millis(250);
@@ -40,6 +43,8 @@ pub(crate) enum Count {
     Parts,
     Reads,
     Scans,
+    /// What the hostile clients' threads took of the generators' time.
+    HostileCpuUs,
 }
 
 /// What was used and counted since the last [`Monitor::take`].
@@ -76,7 +81,7 @@ impl Totals {
     /// Takes in another host's. Each has generators of its own, but all watch the same replicas.
     pub fn absorb(&mut self, other: Totals) {
         for (count, theirs) in other.counts {
-            let is_own = count == Count::GeneratorCpuUs;
+            let is_own = matches!(count, Count::GeneratorCpuUs | Count::HostileCpuUs);
             let ours = self.counts.entry(count).or_default();
             *ours = if is_own { ours.saturating_add(theirs) } else { theirs.max(*ours) };
         }
@@ -185,6 +190,9 @@ impl<'a> Monitor<'a> {
         meter.totals.replica_rss_bytes = meter.totals.replica_rss_bytes.max(largest);
         for (process, usage) in generators.iter().copied().filter_map(usage) {
             meter.observe(process, Count::GeneratorCpuUs, usage.cpu.as_micros() as u64);
+            if let Some(cpu) = Usage::of_thread(process, HOSTILE_THREAD) {
+                meter.observe(process, Count::HostileCpuUs, cpu.as_micros() as u64);
+            }
         }
         largest.unwrap_or(0)
     }

@@ -60,6 +60,8 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replica_cpu_us_per_tx: Option<f64>,
     pub client_cpu_us_per_tx: f64,
+    /// The attackers' own part of that.
+    pub hostile_cpu_us_per_tx: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub voter_us_per_part: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -199,6 +201,7 @@ impl Report {
             cpu_us_per_tx: replica_cpu_us.map(|replicas| per_tx(replicas + client_cpu_us)),
             replica_cpu_us_per_tx: replica_cpu_us.map(per_tx),
             client_cpu_us_per_tx: per_tx(client_cpu_us),
+            hostile_cpu_us_per_tx: per_tx(timed(Count::HostileCpuUs)),
             voter_us_per_part: totals.of(&Count::VoterCpuUs).map(per_part),
             replica_us_per_part: totals.of(&Count::HonestCpuUs).map(per_part),
             reads_per_tx: per_tx(timed(Count::Reads)),

@@ -97,7 +97,11 @@ impl Report {
         let growing = if self.backlog.memory_growing { "; memory is growing" } else { "" };
         let Report { voter_us_per_part: voter, reads_per_tx: reads, scans_per_tx: scans, .. } =
             self;
-        let mut rows = vec![("CPU", format!("{cpu}{clients:.0} in clients"))];
+        let hostile = match self.hostile_members {
+            0 => String::new(),
+            _ => format!(", of which {:.0} in attackers", self.hostile_cpu_us_per_tx),
+        };
+        let mut rows = vec![("CPU", format!("{cpu}{clients:.0} in clients{hostile}"))];
         rows.extend(voter.zip(self.replica_us_per_part).map(|(voter, all)| {
             ("a part", format!("{voter:.0} µs on the voting thread, and {all:.0} on all threads"))
         }));

@@ -59,20 +59,24 @@ impl Usage {
             let line = status.lines().find_map(|line| line.strip_prefix(label))?;
             Some(line.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1_024)
         };
-        let cpu = |stat: Stat| {
-            Duration::from_micros(
-                stat.cpu_ticks * 1_000_000 / rustix::param::clock_ticks_per_second(),
-            )
-        };
         let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
         let written = io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
         Some(Usage {
-            cpu: cpu(Stat::of(pid)?),
-            main_thread_cpu: cpu(Stat::at(&format!("/proc/{pid}/task/{pid}/stat"))?),
+            cpu: Stat::of(pid)?.cpu(),
+            main_thread_cpu: Stat::at(&format!("/proc/{pid}/task/{pid}/stat"))?.cpu(),
             rss_bytes: bytes("VmRSS:")?,
             peak_rss_bytes: bytes("VmHWM:")?,
             written_bytes: written.unwrap_or(0),
         })
+    }
+
+    /// The user and system time of the process's thread of that `name`, if it has one.
+    pub fn of_thread(pid: u32, name: &str) -> Option<Duration> {
+        let mut threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
+        let thread = threads.find(|thread| {
+            fs::read_to_string(thread.path().join("comm")).is_ok_and(|it| it.trim_end() == name)
+        })?;
+        Some(Stat::at(thread.path().join("stat").to_str()?)?.cpu())
     }
 }
 
@@ -87,6 +91,10 @@ struct Stat {
 impl Stat {
     fn of(pid: u32) -> Option<Stat> {
         Stat::at(&format!("/proc/{pid}/stat"))
+    }
+
+    fn cpu(&self) -> Duration {
+        Duration::from_micros(self.cpu_ticks * 1_000_000 / rustix::param::clock_ticks_per_second())
     }
 
     fn at(path: &str) -> Option<Stat> {

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use crate::clock::wall_clock;
 use crate::facts::Attacks;
+use crate::monitor::HOSTILE_THREAD;
 
 const QUEUED_COMMANDS: usize = 1_024;
 
@@ -45,7 +46,8 @@ impl Gang {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let score = Arc::new(Score { liars, sent: 0.into(), held: 0.into() });
         let gang = Gang { runtime: runtime.handle().clone(), score };
-        thread::spawn(move || runtime.block_on(future::pending::<()>()));
+        let thread = thread::Builder::new().name(HOSTILE_THREAD.into());
+        thread.spawn(move || runtime.block_on(future::pending::<()>()))?;
         Ok(gang)
     }
 
