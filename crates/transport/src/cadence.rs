@@ -24,7 +24,7 @@ const SATURATED_WAIT: Duration = Duration::from_micros(300);
 const PERIOD_PER_RATE: Duration = Duration::from_micros(5);
 
 /// Moves an estimate a quarter of the way to a sample.
-pub(crate) fn smoothed(estimate: Duration, sample: Duration) -> Duration {
+fn smoothed(estimate: Duration, sample: Duration) -> Duration {
     (3 * estimate + sample) / 4
 }
 

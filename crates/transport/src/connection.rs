@@ -11,7 +11,6 @@ use crate::fault::Fault;
 use crate::frame::{Frame, Inbox};
 use crate::outbox::Outbox;
 use crate::stream::Stream;
-use crate::traffic::Traffic;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -44,7 +43,6 @@ pub(crate) struct Connection {
     pub staged_bytes: usize,
     /// When it must be written to even if nothing more is sent.
     pub deferred_until: Option<Instant>,
-    pub traffic: Traffic,
     /// When something was read that no write has followed in time.
     pub unanswered_since: Option<Instant>,
     /// The socket is full or still connecting, and will say when it has room.
@@ -66,7 +64,6 @@ impl Connection {
             readable: false,
             staged_bytes: 0,
             deferred_until: None,
-            traffic: Traffic::default(),
             unanswered_since: None,
             congested: matches!(stage, Stage::Dialling(_)),
             hung_up: false,

@@ -230,14 +230,6 @@ impl Endpoint {
         self.send_frame(to, &head.unwrap_or(Frame::Message(message)), deadline);
     }
 
-    /// Whether messages that cannot wait usually go to `replica` no further apart than this.
-    pub fn is_written_within(&mut self, replica: ReplicaId, patience: Duration) -> bool {
-        let account = self.accounts.get_mut(Party::Replica(replica));
-        let newest = account.and_then(|account| account.connections.last());
-        let connection = newest.and_then(|id| self.connections.get(*id));
-        connection.is_some_and(|it| it.traffic.comes_within(patience))
-    }
-
     /// Sends `part` now, so that the next `Prepare` of an equal one takes only a few bytes, if `part` has
     /// not been dropped by then. A replica that does not speak level 2 would close the connection.
     pub fn send_ahead(&mut self, to: ReplicaId, part: &Arc<Part>) {
@@ -336,15 +328,7 @@ impl Endpoint {
             self.readable.push(id);
         }
         if written > 0 {
-            let now = Instant::now();
-            if !staged.is_empty() {
-                self.connections
-                    .get_mut(id)
-                    .expect("it was there just now")
-                    .traffic
-                    .note_write(now);
-            }
-            self.note_write(id, now);
+            self.note_write(id);
         }
     }
 

@@ -29,7 +29,6 @@ mod staging;
 mod stream;
 mod tails;
 mod tls;
-mod traffic;
 
 pub use cadence::Cadence;
 pub use endpoint::{Endpoint, Event, lane_of};

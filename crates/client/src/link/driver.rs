@@ -386,11 +386,7 @@ impl Driver {
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in requests {
             let is_outcome = matches!(request, Request::DecideRelayed { .. });
-            // Where no ride is likely, an outcome goes at once, in time to carry TCP's acknowledgement of the ack.
-            let deadline = patience.filter(|_| is_outcome).map(|patience| {
-                let is_ride_likely = endpoint.is_written_within(replica, 2 * patience);
-                if is_ride_likely { sent_at + patience } else { sent_at }
-            });
+            let deadline = patience.filter(|_| is_outcome).map(|patience| sent_at + patience);
             endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);
         }
     }

@@ -23,9 +23,9 @@ impl Endpoint {
         }
     }
 
-    pub(super) fn note_write(&mut self, id: ConnectionId, now: Instant) {
+    pub(super) fn note_write(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.get_mut(id) {
-            connection.unanswered_since.take_if(|since| now - *since < SURELY_IN_TIME);
+            connection.unanswered_since.take_if(|since| since.elapsed() < SURELY_IN_TIME);
         }
     }
 
