@@ -37,7 +37,7 @@ use crate::{Config, Intercept, Pace, ServerError, Tick, Wire};
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 
 /// How far apart ticks get when the machine is short of processors.
-const LONGEST_TICK: Duration = Duration::from_millis(20);
+const LONGEST_TICK: Duration = Duration::from_millis(28);
 
 /// With fewer processors than stages, a replica keeps to one thread.
 const PROCESSORS_FOR_THREADS: usize = 3;

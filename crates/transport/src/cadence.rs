@@ -21,7 +21,7 @@ const SATURATED_WAIT: Duration = Duration::from_micros(300);
 
 /// With few messages there is nothing to gather, so the period is at most this for each message
 /// that arrives in a second.
-const PERIOD_PER_RATE: Duration = Duration::from_micros(5);
+const PERIOD_PER_RATE: Duration = Duration::from_micros(10);
 
 /// Moves an estimate a quarter of the way to a sample.
 fn smoothed(estimate: Duration, sample: Duration) -> Duration {

@@ -35,11 +35,18 @@ const TASKS: usize = 32_768;
 /// Until it is decided it holds its keys, and a slot in its member's window at each replica.
 const PURSUED_FOR: Duration = Duration::from_secs(3);
 
-/// How far apart steps get when the machine is short of processors.
-const LONGEST_ROUND: Duration = Duration::from_millis(16);
+/// How far apart steps get when the machine is short of processors. A step costs far less than a replica's tick, and a
+/// call waits for more of them, so they are kept closer.
+const LONGEST_ROUND: Duration = Duration::from_millis(8);
+
+/// A thread that ends a rest this late is behind.
+const BEHIND: Duration = Duration::from_millis(32);
 
 /// No one is waiting for most outcomes, so they wait this many steps for another message to ride with.
-const OUTCOME_PATIENCE: u32 = 3;
+const OUTCOME_PATIENCE: u32 = 6;
+
+/// In less time it would seldom find one.
+const LEAST_PATIENCE: Duration = Duration::from_millis(16);
 
 /// Tokio cannot time a shorter one.
 const SHORTEST_REST: Duration = Duration::from_millis(1);
@@ -210,7 +217,7 @@ impl Driver {
                 timer.as_mut().reset(next_round.into());
                 let due = next_round.max(std::time::Instant::now());
                 timer.as_mut().await;
-                is_behind = due.elapsed() > 2 * LONGEST_ROUND;
+                is_behind = due.elapsed() > BEHIND;
             }
         }
         Ok(())
@@ -381,7 +388,7 @@ impl Driver {
 
     fn send(&mut self, requests: Vec<(ReplicaId, Request)>) {
         let patience =
-            Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
+            Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LEAST_PATIENCE);
         let sent_at = std::time::Instant::now();
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in requests {
