@@ -110,6 +110,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [How fast the whole is, after the work on costs](speed-of-the-whole.md)
 - [The scan in each ruling](the-scan-in-each-ruling.md)
 - [What a transaction need not ask, send or write](needless-work.md)
+- [What a transaction sends, and what that costs](the-wires-account.md)
 - [Which calls run twice, and which are never saved](second-attempts.md)
 - [Excerpts: one batch for all of a patient's hospitals](excerpts.md)
 - [Optimising the programs as a whole](build-settings.md)

@@ -36,7 +36,7 @@ use crate::{Config, Intercept, Pace, ServerError, Tick, Wire};
 /// Timeouts run on the monotonic clock, so this is also how soon a step of the wall clock shows.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 
-/// How far apart ticks get when the machine is short of processors.
+/// How far apart ticks get when the machine is short of processors. journal/the-wires-account.md compares others.
 const LONGEST_TICK: Duration = Duration::from_millis(28);
 
 /// With fewer processors than stages, a replica keeps to one thread.
