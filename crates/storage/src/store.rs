@@ -192,6 +192,10 @@ impl Newest for Database {
     fn lacks(&self, key: &[u8]) -> bool {
         self.is_new(key)
     }
+
+    fn is_cold(&self) -> bool {
+        self.warmth.is_cold()
+    }
 }
 
 type RocksSnapshot<'a> = rocksdb::Snapshot<'a>;

@@ -496,6 +496,10 @@ impl Newest for Present {
     fn lacks(&self, key: &[u8]) -> bool {
         !self.0.is_cold() && !self.0.contents().rows.contains_key(key)
     }
+
+    fn is_cold(&self) -> bool {
+        self.0.is_cold()
+    }
 }
 
 impl Store for MemoryStore {

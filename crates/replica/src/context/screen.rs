@@ -22,9 +22,8 @@ use crate::state::{Claims, SealedRows};
 /// No quota has been asked yet, so a part with more items, or slow rules, is left until its author's has.
 const SCREENED_ITEMS: usize = 64;
 
-/// Nor has any budget for reading been asked, so only so much is copied from the cache: of one row, and for one inbox.
-const GLIMPSED_ROW_BYTES: usize = 16 << 10;
-const GLIMPSED_BYTES: usize = 256 << 10;
+/// Nor has any budget for reading been asked, so only so much is loaded or copied for one inbox. That is 256 small rows.
+const GLANCED_BYTES: usize = 512 << 10;
 
 /// Checks messages for one replica, on any thread. It comes from [`Replica::screen`](crate::Replica::screen).
 pub struct Screen {
@@ -62,19 +61,17 @@ impl Screen {
     /// Notes what it finds beside each message.
     pub fn check(&mut self, inbox: &mut Inbox) {
         let (shard, before) = (self.shard(), self.verifier.verifications());
-        let (rows, mut bytes_left) = (self.rows.upgrade(), GLIMPSED_BYTES);
+        let (rows, mut spare) = (self.rows.upgrade(), GLANCED_BYTES);
         for Arrival { from, content } in &mut inbox.arrivals {
             match content {
                 Content::Prepare { header, part, screened } => {
-                    *screened = self.check_part(*from, header, part, rows.as_deref());
+                    *screened = self.check_part(*from, header, part, rows.as_deref(), &mut spare);
                 }
                 Content::Decide(RelayedDecide { header, verdicts, shown }) => {
                     let found = Relayed::verify(verdicts, header, &self.mac_keys).ok();
                     *shown = found.map(|it| (it, self.charter().version()));
                 }
-                Content::Read(read) => {
-                    self.check_read(*from, read, rows.as_deref(), &mut bytes_left)
-                }
+                Content::Read(read) => self.check_read(*from, read, rows.as_deref(), &mut spare),
                 Content::Other(message) => self.expect_evidence(*from, message),
             }
         }
@@ -113,7 +110,7 @@ impl Screen {
         from: Address,
         read: &mut ArrivedRead,
         rows: Option<&SealedRows>,
-        bytes_left: &mut usize,
+        spare: &mut usize,
     ) {
         let (Address::Member { member, .. }, Some(key), charter) =
             (from, read.key(), self.charter())
@@ -123,11 +120,9 @@ impl Screen {
         if read.query.target.locate(charter, charter.in_good_standing(member))
             == Ok((self.shard(), true))
         {
-            let found =
-                rows.and_then(|rows| rows.glimpse(key, GLIMPSED_ROW_BYTES.min(*bytes_left)));
+            let found = rows.and_then(|rows| rows.glimpse(key, spare));
             read.glimpse = found.map(|found| FoundRow::new(found, read.full));
             read.allowed_under = Some(charter.version());
-            *bytes_left -= read.glimpse.as_ref().map_or(0, |row| row.bytes);
         }
     }
 
@@ -137,11 +132,13 @@ impl Screen {
         header: &Header,
         part: &Part,
         rows: Option<&SealedRows>,
+        spare: &mut usize,
     ) -> ScreenedPart {
         let validity = self.validity(from, header, part);
         let rows = rows.filter(|_| validity.as_ref().is_some_and(Validity::is_valid));
         let descriptor = rows.is_some().then(|| Box::new(Descriptor::of(part)));
-        ScreenedPart { validity, word: rows.map(|rows| rows.glance(part.claims())), descriptor }
+        let word = rows.map(|rows| rows.glance(part.claims(), spare));
+        ScreenedPart { validity, word, descriptor }
     }
 
     fn expect_shown(&mut self, peer: ReplicaId, message: &Peer) {

@@ -128,6 +128,9 @@ pub trait Newest: Send + Sync {
 
     /// Whether memory alone shows that there is no such row.
     fn lacks(&self, key: &[u8]) -> bool;
+
+    /// See [`Store::is_cold`].
+    fn is_cold(&self) -> bool;
 }
 
 /// What a [`Store`] takes of its disk, and what is left.

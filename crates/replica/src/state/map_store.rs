@@ -32,6 +32,10 @@ impl Newest for Handle {
     fn lacks(&self, _: &[u8]) -> bool {
         false
     }
+
+    fn is_cold(&self) -> bool {
+        false
+    }
 }
 
 impl Snapshot for Handle {

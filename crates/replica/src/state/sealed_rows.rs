@@ -25,6 +25,9 @@ pub(crate) struct SealedRows {
     as_of: Mutex<AsOf>,
 }
 
+/// What loading a row counts for at least, in a [glance](SealedRows::glance_at).
+const LOAD_BYTES: usize = 2 << 10;
+
 /// The name of a key's row.
 fn name_of(key: &Key) -> SmallVec<[u8; 128]> {
     let mut name = SmallVec::from_slice(&[schema::DATA]);
@@ -72,6 +75,23 @@ impl SealedRows {
         cached.or_else(|| self.store.lacks(&name_of(key)).then(|| look(None)))
     }
 
+    /// The same, or if it has lately taken none and there are bytes to `spare`, which it then uses up. That takes less
+    /// than to send a reader.
+    pub fn glance_at<T>(
+        &self,
+        key: &Key,
+        need: Need,
+        spare: &mut usize,
+        mut look: impl FnMut(Option<&[u8]>) -> T,
+    ) -> Option<T> {
+        self.peek(key, need, &mut look).or_else(|| {
+            let (seen, loaded) =
+                (*spare > 0 && !self.store.is_cold()).then(|| self.load(key, need, look))?;
+            *spare = spare.saturating_sub(loaded.max(LOAD_BYTES));
+            Some(seen)
+        })
+    }
+
     /// The same for any row. It also says how many bytes the store had to load, if it was asked.
     pub fn with_row<T>(
         &self,
@@ -82,12 +102,17 @@ impl SealedRows {
         if let Some(seen) = self.peek(key, need, &mut look) {
             return (seen, None);
         }
+        let (seen, loaded) = self.load(key, need, look);
+        (seen, Some(loaded))
+    }
+
+    fn load<T>(&self, key: &Key, need: Need, look: impl FnOnce(Option<&[u8]>) -> T) -> (T, usize) {
         let name = name_of(key);
         // Over half of all rows are those of indexes, which are blank and nearly always scanned.
         let row = match schema::is_looked_up(&name) {
             true => self.cache.load(&name[1..], need, || self.store.get(&name)),
             false => self.store.get(&name),
         };
-        (look(row.as_deref()), Some(row.as_ref().map_or(0, Vec::len)))
+        (look(row.as_deref()), row.as_ref().map_or(0, Vec::len))
     }
 }

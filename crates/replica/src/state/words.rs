@@ -245,11 +245,12 @@ impl Believed<'_> {
 }
 
 impl SealedRows {
-    /// A word on the rows that take no disk.
-    pub fn glance<'a>(&self, claims: impl Iterator<Item = Claim<'a>>) -> Word {
+    /// A word on the rows that take no disk. See [`Self::glance_at`].
+    pub fn glance<'a>(&self, claims: impl Iterator<Item = Claim<'a>>, spare: &mut usize) -> Word {
         let mut word = Word::begin(self);
         for (place, claim) in claims.enumerate() {
-            let agrees = self.peek(claim.key, Need::Outline, |row| claim.agrees_with(row));
+            let agrees =
+                self.glance_at(claim.key, Need::Outline, spare, |row| claim.agrees_with(row));
             word.note((place, claim), agrees == Some(true));
             word.has_missed |= agrees.is_none();
         }
@@ -285,14 +286,15 @@ impl SealedRows {
         word.on(stored)
     }
 
-    /// The same, if its row takes no disk, and is no longer than so much.
-    pub fn glimpse(&self, key: &Key, most_bytes: usize) -> Option<(Option<Stored>, Word)> {
-        let word = Word::begin(self);
-        let stored = self.peek(key, Need::Whole, |row| match row {
+    /// The same, if its row takes no disk, and there are bytes to `spare` for a copy.
+    pub fn glimpse(&self, key: &Key, spare: &mut usize) -> Option<(Option<Stored>, Word)> {
+        let (word, most_bytes) = (Word::begin(self), *spare);
+        let stored = self.glance_at(key, Need::Whole, spare, |row| match row {
             Some(row) if row.len() > most_bytes => None,
-            _ => row.map(decode_stored).transpose().ok(),
-        });
-        Some(word.on(stored??))
+            _ => row.map(decode_stored::<Stored>).transpose().ok(),
+        })??;
+        *spare = spare.saturating_sub(stored.as_ref().map_or(0, Stored::value_bytes));
+        Some(word.on(stored))
     }
 }
 

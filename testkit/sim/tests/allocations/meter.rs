@@ -84,6 +84,7 @@ impl Newest for MeteredRows {
     metered! {
         get(key: &[u8]) -> Option<Vec<u8>>;
         lacks(key: &[u8]) -> bool;
+        is_cold() -> bool;
     }
 }
 
