@@ -19,11 +19,27 @@ use crate::safety::descriptor::Descriptor;
 use crate::safety::vote_rules::Validity;
 use crate::state::{Claims, SealedRows};
 
-/// No quota has been asked yet, so a part with more items, or slow rules, is left until its author's has.
-const SCREENED_ITEMS: usize = 64;
+/// Most parts have no more items.
+const FEW_ITEMS: usize = 64;
 
-/// Nor has any budget for reading been asked, so only so much is loaded or copied for one inbox. That is 256 small rows.
-const GLANCED_BYTES: usize = 512 << 10;
+/// What may still be spent on one inbox, since no quota or budget has been asked yet. The rest is left to the tick, as
+/// is a part with slow rules.
+struct Budget {
+    /// Of rows that are loaded or copied.
+    bytes: usize,
+    /// Of parts that have more than a few.
+    items: usize,
+}
+
+impl Budget {
+    /// Each takes a millisecond or two. The bytes are those of 256 small rows.
+    const WHOLE: Budget = Budget { bytes: 512 << 10, items: 4_096 };
+
+    fn pay_for(&mut self, part: &Part) -> bool {
+        let items = if part.items.len() > FEW_ITEMS { part.items.len() } else { 0 };
+        self.items.checked_sub(items).map(|left| self.items = left).is_some()
+    }
+}
 
 /// Checks messages for one replica, on any thread. It comes from [`Replica::screen`](crate::Replica::screen).
 pub struct Screen {
@@ -61,17 +77,17 @@ impl Screen {
     /// Notes what it finds beside each message.
     pub fn check(&mut self, inbox: &mut Inbox) {
         let (shard, before) = (self.shard(), self.verifier.verifications());
-        let (rows, mut spare) = (self.rows.upgrade(), GLANCED_BYTES);
+        let (rows, mut budget) = (self.rows.upgrade(), Budget::WHOLE);
         for Arrival { from, content } in &mut inbox.arrivals {
             match content {
                 Content::Prepare { header, part, screened } => {
-                    *screened = self.check_part(*from, header, part, rows.as_deref(), &mut spare);
+                    *screened = self.check_part(*from, header, part, rows.as_deref(), &mut budget);
                 }
                 Content::Decide(RelayedDecide { header, verdicts, shown }) => {
                     let found = Relayed::verify(verdicts, header, &self.mac_keys).ok();
                     *shown = found.map(|it| (it, self.charter().version()));
                 }
-                Content::Read(read) => self.check_read(*from, read, rows.as_deref(), &mut spare),
+                Content::Read(read) => self.check_read(*from, read, rows.as_deref(), &mut budget),
                 Content::Other(message) => self.expect_evidence(*from, message),
             }
         }
@@ -110,7 +126,7 @@ impl Screen {
         from: Address,
         read: &mut ArrivedRead,
         rows: Option<&SealedRows>,
-        spare: &mut usize,
+        budget: &mut Budget,
     ) {
         let (Address::Member { member, .. }, Some(key), charter) =
             (from, read.key(), self.charter())
@@ -120,7 +136,7 @@ impl Screen {
         if read.query.target.locate(charter, charter.in_good_standing(member))
             == Ok((self.shard(), true))
         {
-            let found = rows.and_then(|rows| rows.glimpse(key, spare));
+            let found = rows.and_then(|rows| rows.glimpse(key, &mut budget.bytes));
             read.glimpse = found.map(|found| FoundRow::new(found, read.full));
             read.allowed_under = Some(charter.version());
         }
@@ -132,12 +148,12 @@ impl Screen {
         header: &Header,
         part: &Part,
         rows: Option<&SealedRows>,
-        spare: &mut usize,
+        budget: &mut Budget,
     ) -> ScreenedPart {
-        let validity = self.validity(from, header, part);
+        let validity = budget.pay_for(part).then(|| self.validity(from, header, part)).flatten();
         let rows = rows.filter(|_| validity.as_ref().is_some_and(Validity::is_valid));
         let descriptor = rows.is_some().then(|| Box::new(Descriptor::of(part)));
-        let word = rows.map(|rows| rows.glance(part.claims(), spare));
+        let word = rows.map(|rows| rows.glance(part.claims(), &mut budget.bytes));
         ScreenedPart { validity, word, descriptor }
     }
 
@@ -168,7 +184,6 @@ impl Screen {
     fn validity(&self, from: Address, header: &Header, part: &Part) -> Option<Validity> {
         let (shard, charter) = (self.shard(), self.charter());
         let is_plain = from.party() == Party::Member(header.author())
-            && part.items.len() <= SCREENED_ITEMS
             && part.charter_record().is_none()
             && header.check(charter).is_ok()
             && header.names(shard, part);
@@ -179,8 +194,8 @@ impl Screen {
 #[cfg(test)]
 mod tests {
     use ledgerline_protocol::{
-        Batch, Epoch, Evidence, Key, MemberId, Position, Query, RelayedAck, Seat, Statement,
-        Target, Verdict,
+        Batch, Contents, Epoch, Evidence, Item, Key, MemberId, Position, Query, RelayedAck, Seat,
+        Statement, Target, Verdict,
     };
     use ledgerline_samples::{
         TS, amendment, charter, mac_keys, next_terms, payment, proposal, replica, signed, signer,
@@ -282,6 +297,24 @@ mod tests {
         assert_eq!(allowed(home, 1, None), None);
         assert_eq!(allowed(home, 0, Some(Epoch(1))), None);
         assert_eq!(allowed(charter().shards().find(|it| *it != home).unwrap(), 0, None), None);
+    }
+
+    #[test]
+    fn large_parts_are_screened_up_to_a_budget_and_small_ones_after_that_too() {
+        let (sample, shard) = (payment().header, ShardId(0));
+        let prepare = |items: usize| {
+            let items = vec![Item::new("", None, None); items];
+            let part = Arc::new(Part::new(Contents { items, ..Contents::default() }));
+            let (name, parts) = (charter().name_at(TS), vec![(shard, part.digest())]);
+            let header = Header::new(name, sample.author(), TS, parts, part.shared_digest());
+            Request::Prepare { header, part }.into()
+        };
+        let from = Address::Member { member: sample.author(), connection: 0 };
+        let flood = [2_000, 2_000, 2_000, 96, 65, 64].map(prepare).into();
+        let inbox = checked(&mut screen_of(shard.replica(Seat::wrapping(0))), from, flood);
+        let is_screened = |it: &Arrival| matches!(&it.content, Content::Prepare { screened, .. } if screened.validity.is_some());
+        let screened = Vec::from_iter(inbox.arrivals.iter().map(is_screened));
+        assert_eq!(screened, [true, true, false, true, false, true]);
     }
 
     fn keys_of(replica: ReplicaId) -> Arc<MacKeys> {
