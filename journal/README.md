@@ -90,6 +90,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Shard verdicts on 96 machines](ninety-six-machines.md)
 - [Two shards, with the planes](two-shards-with-planes.md)
 - [A plan for the compact core](compact-core-plan.md)
+- [The way into the compact core](compact-requests.md)
 - [Late messages must not cause more messages](late-messages.md)
 - [Where the fleet's time goes](the-fleets-time.md): the phases of a call, and each machine's time, beside the limit
 - [Queueing over quota](queueing.md), which eases a collapse but does not end it
