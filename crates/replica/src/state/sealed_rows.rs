@@ -116,3 +116,43 @@ impl SealedRows {
         (look(row.as_deref()), row.as_ref().map_or(0, Vec::len))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+
+    /// Has no row, but must be asked for that. It turns cold after so many reads.
+    struct Cooling(AtomicUsize);
+
+    impl Newest for Cooling {
+        fn get(&self, _: &[u8]) -> Option<Vec<u8>> {
+            assert_ne!(self.0.fetch_sub(1, Relaxed), 0, "it has waited for the disk");
+            None
+        }
+
+        fn lacks(&self, _: &[u8]) -> bool {
+            false
+        }
+
+        fn is_cold(&self) -> bool {
+            self.0.load(Relaxed) == 0
+        }
+    }
+
+    /// Which of these keys it sees.
+    fn glance(warm_reads: usize, mut spare: usize, keys: [&str; 4]) -> [bool; 4] {
+        let rows = SealedRows::new(Arc::new(Cooling(warm_reads.into())), 1);
+        keys.map(|key| rows.glance_at(&key.into(), Need::Outline, &mut spare, |_| ()).is_some())
+    }
+
+    #[test]
+    fn a_glance_loads_rows_until_the_store_is_cold_or_the_budget_spent_and_then_has_the_cache() {
+        let keys = ["t/a", "t/b", "t/c", "t/a"];
+        assert_eq!(glance(9, usize::MAX, keys), [true; 4]);
+        assert_eq!(glance(2, usize::MAX, keys), [true, true, false, true]);
+        assert_eq!(glance(9, LOAD_BYTES, keys), [true, false, false, true]);
+    }
+}
