@@ -9,6 +9,7 @@ pub mod import;
 pub mod keys;
 pub mod list;
 pub mod member;
+pub mod mirror;
 mod outcome;
 mod pages;
 mod read;

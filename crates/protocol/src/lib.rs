@@ -97,8 +97,8 @@ pub use starting::{
 pub use starts::{Quorum, StartNumber, Viewpoint};
 pub use statement::{Decision, Position, Round, Signed, Statement};
 pub use table::{
-    ColumnType, Cover, CreditLine, CreditRound, Fields, IDEMPOTENCY_TABLE, Index, Kind, Location,
-    Mistake, RuleId, Steps, TableId, TableTerms, TransferTerms,
+    ColumnType, Cover, CreditLine, CreditRound, FieldType, Fields, IDEMPOTENCY_TABLE, Index, Kind,
+    Layout, Location, Mistake, RuleId, Steps, TableId, TableTerms, TransferTerms,
 };
 pub use table_page::{Sight, TablePage, TableQuery, TableRow};
 pub use tally::Tally;

@@ -5,9 +5,7 @@ use std::collections::BTreeSet;
 use ledgerline_client::secrecy::Locked;
 use ledgerline_client::{Key, Vault};
 use ledgerline_harbor::{ClaimId, lacks_gift, origin};
-
-use crate::Error;
-use crate::database::Connection;
+use ledgerline_sql::{Connection, Error};
 
 /// Such a record is mirrored under its stored key.
 pub(crate) const NO_GIFT: &str =

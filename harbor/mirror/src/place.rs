@@ -2,12 +2,11 @@
 
 use ledgerline_client::{Charter, Client, Epoch};
 use ledgerline_harbor::origin::loaded_before;
+use ledgerline_sql::{Connection, Error, Owner, Progress, Table};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::backlog::Backlog;
-use crate::database::{Connection, Table};
-use crate::{Error, Progress};
 
 /// Raise it when a table, or the meaning of a column, changes. [`Place::establish`] converts the earlier ones.
 const FORMAT: u32 = 3;
@@ -44,8 +43,8 @@ CREATE TABLE IF NOT EXISTS mirror (
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Place {
     format: u32,
-    consortium: [u8; 16],
-    member: String,
+    #[serde(flatten)]
+    owner: Owner,
     epoch: u64,
     pub backlog: Backlog,
     /// The version of the charter for whose change of the member's rights everything was last loaded again.
@@ -58,9 +57,8 @@ pub(crate) struct Place {
 
 impl Place {
     fn beginning(client: &Client) -> Place {
-        let (consortium, member) = (client.charter().consortium().0, client.name().into());
         let (backlog, renamed) = Default::default();
-        Place { format: FORMAT, consortium, member, epoch: 0, backlog, rights: 0, renamed }
+        Place { format: FORMAT, owner: Owner::of(client), epoch: 0, backlog, rights: 0, renamed }
     }
 
     /// Has `connection` use the names that this mirror's tables have.
@@ -97,7 +95,7 @@ impl Place {
         match Place::lock(connection, client).await?.map(|place| place.format) {
             Some(FORMAT..) => return connection.run("COMMIT").await,
             Some(_) => {}
-            None => connection.create_schema().await?,
+            None => create_schema(connection).await?,
         }
         let mut renamed = connection.names().await?;
         renamed.retain(|name| LATER_NAMES.contains(&name.as_str()));
@@ -122,18 +120,12 @@ impl Place {
     async fn lock(connection: &mut Connection, client: &Client) -> Result<Option<Place>, Error> {
         let locked = connection.text("UPDATE mirror SET member = member RETURNING place").await?;
         let Some(text) = locked else { return Ok(None) };
-        let (place, ours) = (serde_json::from_str::<Place>(&text).ok(), Place::beginning(client));
-        match place
-            .filter(|place| (2..=FORMAT_RENAMED).contains(&place.format))
-            .ok_or(Error::Format)?
-        {
-            place if place.consortium != ours.consortium => Err(Error::OtherConsortium),
-            place if place.member != ours.member => Err(Error::OtherMember(place.member)),
-            place => {
-                connection.renamed.clone_from(&place.renamed);
-                Ok(Some(place))
-            }
-        }
+        let place = serde_json::from_str::<Place>(&text).ok();
+        let place =
+            place.filter(|it| (2..=FORMAT_RENAMED).contains(&it.format)).ok_or(Error::Format)?;
+        place.owner.require(client)?;
+        connection.renamed.clone_from(&place.renamed);
+        Ok(Some(place))
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -149,7 +141,7 @@ impl Place {
         balance: Option<i64>,
     ) -> Result<(), Error> {
         let row = json!({
-            "member": self.member,
+            "member": self.owner.member,
             "as_of": humantime::format_rfc3339_micros(progress.as_of.date()).to_string(),
             "complete": progress.complete,
             "balance_cents": balance,
@@ -158,4 +150,18 @@ impl Place {
         connection.upsert(MIRROR, &[row]).await?;
         connection.run("COMMIT").await
     }
+}
+
+/// The two databases have no arithmetic on dates in common, so a view does it for the queries that need it.
+async fn create_schema(connection: &mut Connection) -> Result<(), Error> {
+    let age = match connection.is_sqlite() {
+        true => "(strftime('%s', as_of) - strftime('%s', submitted_at)) / 86400",
+        false => "CAST(EXTRACT(DAY FROM as_of - submitted_at) AS INTEGER)",
+    };
+    connection.run(include_str!("../schema.sql")).await?;
+    let view = format!(
+        "CREATE VIEW open_claims AS SELECT claims.*, {age} AS age_days FROM claims, mirror
+         WHERE stage IN ('submitted', 'approved')"
+    );
+    connection.run(&view).await
 }

@@ -9,11 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::{Charter, Client, Key, Proof, ShardId, Stamp};
 use ledgerline_harbor::ClaimId;
 use ledgerline_protocol::{Epoch, Header, Membership, Receipt, ShardProof, decode, encode};
+use ledgerline_sql::{Connection, Database, Error, IfTaken, Table};
 use serde_json::{Value, json};
 
-use crate::database::{Connection, IfTaken, Table};
+use crate::Obstacle;
 use crate::place::Place;
-use crate::{Database, Error};
 
 pub(crate) const RECEIPTS: Table = Table { name: "receipts", key: "transaction_id" };
 const SEALS: Table = Table { name: "seals", key: "name" };
@@ -54,7 +54,7 @@ impl Stored {
             let name = seal_name(shard, epoch);
             let found =
                 connection.texts("SELECT seal FROM seals WHERE name = $1", &[&name]).await?;
-            let seal = from_text(found.first().ok_or(Error::Damaged)?)?;
+            let seal = from_text(found.first().ok_or(Obstacle::Damaged)?)?;
             shares.push(ShardProof::Receipt(Box::new(Receipt { seal, membership })));
         }
         Ok(Proof::new(self.header, shares))
@@ -70,7 +70,11 @@ fn to_text(value: &impl BorshSerialize) -> String {
 }
 
 fn from_text<T: BorshDeserialize>(text: &str) -> Result<T, Error> {
-    BASE64_STANDARD.decode(text).ok().and_then(|bytes| decode(&bytes).ok()).ok_or(Error::Damaged)
+    BASE64_STANDARD
+        .decode(text)
+        .ok()
+        .and_then(|bytes| decode(&bytes).ok())
+        .ok_or(Obstacle::Damaged.into())
 }
 
 fn row(stamp: Stamp, pending: Option<String>) -> Value {
@@ -144,17 +148,14 @@ pub enum Kept {
 
 impl KeptReceipts {
     pub async fn open(database: &Database) -> Result<KeptReceipts, Error> {
-        if let Database::Sqlite(path) = database {
-            path.metadata().map_err(sqlx::Error::Io)?;
-        }
-        let mut connection = Connection::open(database).await?;
+        let mut connection = Connection::open_existing(database).await?;
         Place::learn_names(&mut connection).await?;
         Ok(KeptReceipts(connection))
     }
 
     /// The text of a charter's file.
     pub async fn charter(&mut self) -> Result<String, Error> {
-        self.0.text("SELECT toml FROM charter").await?.ok_or(Error::Damaged)
+        self.0.text("SELECT toml FROM charter").await?.ok_or(Obstacle::Damaged.into())
     }
 
     /// Each write of one of the claim's records or links, oldest first.
@@ -166,7 +167,7 @@ impl KeptReceipts {
             ORDER BY saved_at NULLS LAST, record";
         let mut writes = Vec::new();
         for row in self.0.texts(QUERY, &[claim.claim_key().as_str()]).await? {
-            let (receipt, record) = row.split_once(' ').ok_or(Error::Damaged)?;
+            let (receipt, record) = row.split_once(' ').ok_or(Obstacle::Damaged)?;
             let kept = match receipt {
                 "missed" => Kept::Missed,
                 UNKNOWN => Kept::Unknown,

@@ -10,12 +10,12 @@ use ledgerline_harbor::{
     Cents, ClaimId, Dated, Error, Line, LineRuling, Link, Record, Referral, Source, Version,
     is_date, lacks_gift, opened, origin, traces,
 };
+use ledgerline_sql::{Connection, IfTaken, Table};
 use serde_json::{Value, json};
 
-use crate::database::{Connection, IfTaken, Table};
-use crate::locked;
 use crate::receipts::{RECEIPTS, UNKNOWN, pending_row};
 use crate::stamps::Stamped;
+use crate::{Obstacle, locked};
 
 /// Where text that no rule checks is cut off. PostgreSQL cannot index much more.
 const TEXT_CHARACTERS: usize = 256;
@@ -63,7 +63,7 @@ impl Rows {
             Err(Error::Ledger(error)) => return Err(error.into()),
             // It would never be read again, so the mirror waits for the key.
             Err(Error::Locked(why)) if why.is_ours_to_mend() => {
-                return Err(crate::Error::Locked(why));
+                return Err(Obstacle::Locked(why).into());
             }
             Err(flaw) => rows.add_unreadable(subject.as_str(), flaw.to_string()),
         }

@@ -2,9 +2,9 @@
 
 use ledgerline_protocol::{Level, Levels, MemberId, Terms};
 
-use super::databases::query;
 use super::{Setting, catch_up_all, plan};
 use crate::common::changes::amend;
+use crate::common::databases::query;
 use crate::common::{TestCluster, ledgerline, printed_by};
 use crate::exchange::harbor_plan;
 

@@ -1,7 +1,6 @@
 //! `ledgerline mirror`, on real databases and real clusters with a liar in every shard.
 
 mod changes;
-mod databases;
 mod office;
 mod receipts;
 mod starting;
@@ -13,7 +12,6 @@ use std::process::{Child, Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use databases::{PASSWORD, Postgres, query};
 use ledgerline_client::{Client, Error, Start, Timestamp, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::account_key;
@@ -24,6 +22,7 @@ use rand::{RngExt, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+use crate::common::databases::{PASSWORD, Postgres, query};
 use crate::common::{
     BINARY, PATIENCE, TestCluster, assert_fails_with, examples, printed_by, replica,
 };

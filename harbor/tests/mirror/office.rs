@@ -12,7 +12,7 @@ use ledgerline_harbor::{
     Refund, Reverse, Source, Submit, Units, Version, Void, account_key,
 };
 
-use super::databases::query;
+use crate::common::databases::query;
 use crate::common::{PATIENCE, TestCluster};
 use crate::exchange::rule;
 use crate::exchange::{Exchange, PROCEDURE, adjudicate, pay, save};

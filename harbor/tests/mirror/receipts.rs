@@ -8,9 +8,9 @@ use ledgerline_harbor::{ClaimId, account_key, stored_key};
 use ledgerline_protocol::{Phase, ShardId, Timing};
 use serde_json::Value;
 
-use super::databases::query;
 use super::{Mirror, Setting, catch_up_all, outlast_the_retention_period, plan};
 use crate::common::changes::{amend, commit, until_in_force};
+use crate::common::databases::query;
 use crate::common::{assert_fails_with, eventually, ledgerline, patiently, printed_by, replica};
 use crate::exchange::{Exchange, adjudicate, pay, save, submit, write};
 

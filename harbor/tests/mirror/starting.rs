@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use super::databases::query;
+use ledgerline_mirror::Claims;
+
 use super::{Setting, catch_up_all, plan};
+use crate::common::databases::query;
 use crate::common::printed_by;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -30,6 +32,7 @@ async fn so_does_one_whose_database_is_read_only_as_in_a_failover() {
         hospital.clone(),
         database.clone(),
         std::num::NonZeroUsize::MIN,
+        Claims::default(),
     );
     assert!(opened.await.is_err_and(|error| database.is_away(&error)));
 }
@@ -42,8 +45,12 @@ async fn a_silent_server_is_given_up_after_the_connect_timeout() {
     let url = format!("postgres://office@{}/db?connect_timeout=1", silent.local_addr().unwrap());
     let database: ledgerline_mirror::Database = url.parse().unwrap();
     let hospital = setting.office.exchange.hospital.clone();
-    let opening =
-        ledgerline_mirror::Mirror::open(hospital, database.clone(), std::num::NonZeroUsize::MIN);
+    let opening = ledgerline_mirror::Mirror::open(
+        hospital,
+        database.clone(),
+        std::num::NonZeroUsize::MIN,
+        Claims::default(),
+    );
     let opened = tokio::time::timeout(Duration::from_secs(100), opening).await.unwrap();
     assert!(opened.is_err_and(|error| database.is_away(&error)));
 }

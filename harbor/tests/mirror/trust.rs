@@ -10,7 +10,7 @@ use std::{fs, thread};
 use ledgerline_input::pem;
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
 
-use super::databases::PASSWORD;
+use crate::common::databases::PASSWORD;
 use crate::common::tools::succeed;
 use crate::common::{BINARY, TestCluster};
 use crate::exchange::harbor_plan;

@@ -6,6 +6,7 @@ pub mod callers;
 pub mod calls;
 pub mod cents;
 pub mod changes;
+pub mod databases;
 pub mod direct;
 pub mod examples;
 pub mod feeds;

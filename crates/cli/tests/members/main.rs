@@ -11,4 +11,5 @@ mod feed;
 mod http;
 mod references;
 mod shell;
+mod sql;
 mod verify;

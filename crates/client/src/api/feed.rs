@@ -29,6 +29,14 @@ const RETENTION_MARGIN: u64 = 16;
 const FIRST_WARNING_AFTER: Duration = Duration::from_secs(2);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
+/// In a [part of a feed](Snapshot::first_changes_after), what counts as one change more: so many bytes of a value,
+/// and a share of the wait for a page.
+const BYTES_PER_CHANGE: usize = 4 << 10;
+const CHANGES_PER_WAIT: usize = 64;
+
+/// There, a shard that is so many epochs ahead of another waits for it, since only what all have passed is of use.
+const LEAD_EPOCHS: u64 = 16;
+
 /// Where a feed begins.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Start {
@@ -191,6 +199,13 @@ impl Client {
         }
     }
 
+    /// The changes of one page. The `query` is then for the next.
+    async fn turn_page(&self, query: &mut FeedQuery) -> Result<Vec<Change>, Error> {
+        let (FeedPage { changes, next }, _) = self.read_changes(query.clone()).await?;
+        query.from = next;
+        Ok(changes)
+    }
+
     fn feed_rights<'a>(&'a self, prefix: &'a Key) -> FeedRights<'a> {
         FeedRights { chain: self.charter(), member: self.member(), prefix: prefix.as_str() }
     }
@@ -212,24 +227,58 @@ impl Snapshot {
         epoch: Epoch,
         limit: usize,
     ) -> Result<Option<Vec<Change>>, Error> {
+        let of_shard = |mut query: FeedQuery| async move {
+            let mut changes = Vec::new();
+            while query.from.epoch <= query.through && changes.len() <= limit {
+                changes.extend(self.client().turn_page(&mut query).await?);
+            }
+            Ok::<_, Error>(changes)
+        };
+        let queries = self.queries_after(prefix, epoch).await?;
+        let changes = try_join_all(queries.into_iter().map(of_shard)).await?.concat();
+        Ok((changes.len() <= limit).then_some(changes))
+    }
+
+    /// The same for as many whole epochs as have about `limit` changes, and at least one. It also returns the last of
+    /// those epochs. Each key's changes are in order.
+    pub async fn first_changes_after(
+        &self,
+        prefix: &str,
+        epoch: Epoch,
+        limit: usize,
+    ) -> Result<(Vec<Change>, Epoch), Error> {
+        let mut queries = self.queries_after(prefix, epoch).await?;
+        let (mut changes, mut weight) = (Vec::<Change>::new(), 0);
+        loop {
+            let next = queries.iter().map(|it| it.from.epoch).fold(self.epoch() + 1, Epoch::min);
+            if next > self.epoch() || weight >= limit && next > epoch + 1 {
+                changes.retain(|it| it.epoch < next);
+                return Ok((changes, next - 1));
+            }
+            let last = if weight >= limit { next } else { self.epoch().min(next + LEAD_EPOCHS) };
+            let due = queries.iter_mut().filter(|it| it.from.epoch <= last);
+            let pages = try_join_all(due.map(|it| self.client().turn_page(it))).await?;
+            for change in pages.into_iter().flatten() {
+                weight +=
+                    1 + change.record.as_ref().map_or(0, |(_, it)| it.len() / BYTES_PER_CHANGE);
+                changes.push(change);
+            }
+            weight += CHANGES_PER_WAIT;
+        }
+    }
+
+    /// For each shard, the first page that leads from the snapshot at `epoch` to this one.
+    async fn queries_after(&self, prefix: &str, epoch: Epoch) -> Result<Vec<FeedQuery>, Error> {
         let (client, through) = (self.client(), self.epoch());
         client.learn_charter(TIMEOUT).await?;
         let witness = client.charter().placing_in(through).scope(prefix)?.shards[0];
         let charter = client.link().placing_in(through, witness).await?;
         let scope = charter.scope(prefix)?;
-        let of_shard = |shard| async move {
+        let of_shard = |&shard| {
             let first = charter.first_epoch(charter.ancestor_of(shard)).max(epoch + 1);
-            let (mut changes, mut from) = (Vec::new(), Place::start_of(first));
-            while from.epoch <= through && changes.len() <= limit {
-                let query = FeedQuery { shard, prefix: scope.prefix.into(), from, through };
-                let (page, _) = client.read_changes(query).await?;
-                changes.extend(page.changes);
-                from = page.next;
-            }
-            Ok::<_, Error>(changes)
+            FeedQuery { shard, prefix: scope.prefix.into(), from: Place::start_of(first), through }
         };
-        let changes = try_join_all(scope.shards.iter().copied().map(of_shard)).await?.concat();
-        Ok((changes.len() <= limit).then_some(changes))
+        Ok(scope.shards.iter().map(of_shard).collect())
     }
 }
 

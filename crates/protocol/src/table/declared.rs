@@ -369,7 +369,7 @@ impl Transfer {
 impl Table {
     /// Where no field is required, a value that begins with none has none. Nor has a loaded one that does not fit them,
     /// since it is older than they are.
-    fn is_all_body(&self, value: &[u8]) -> bool {
+    pub(super) fn is_all_body(&self, value: &[u8]) -> bool {
         let is_older = || {
             self.is_loading
                 && Fields::of(value).and_then(|it| it.as_declared(&self.fields)).is_none()

@@ -181,7 +181,7 @@ impl Field {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum FieldType {
+pub enum FieldType {
     /// Whole, and not below 0.
     Number,
     Word,

@@ -1,59 +1,86 @@
-//! `ledgerline mirror`: a member's claims in a SQL database.
+//! `ledgerline mirror`: a member's tables, or what its application makes of them, in a SQL database.
 
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use ledgerline_client::Error::Expired;
 use ledgerline_client::Expiry;
-use ledgerline_commands::output::{count, progress_bar, say, say_json};
-use ledgerline_commands::patience::may_pass;
-use ledgerline_commands::shell::member::Member;
-use ledgerline_mirror::{Database, Error, Mirror, Progress};
+use ledgerline_sql::{Contents, Database, Error, Mirror, Progress, Tables};
 use serde_json::json;
+
+use super::member::Member;
+use crate::output::{count, progress_bar, say, say_json};
+use crate::patience::may_pass;
 
 /// How often a mirror that keeps running repeats that it is loading, or that it cannot go on.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A SQLite file, or a URL such as postgres://user@host/claims?sslrootcert=ca.pem.
+    /// A SQLite file, or a URL such as postgres://user@host/reports?sslrootcert=ca.pem.
     #[arg(default_value = "ledgerline.db", env = "LEDGERLINE_DATABASE", hide_env_values = true)]
     database: String,
+
+    /// Keep this table, with a column for each segment and field. Repeat it for several, of one moment.
+    #[arg(long = "table", value_name = "NAME")]
+    tables: Vec<String>,
 
     /// Stop once it has all that was saved before this command.
     #[arg(long)]
     once: bool,
 
-    /// The most claims to load in one step. It takes fewer while a step would outlast its snapshot.
-    #[arg(long, value_name = "CLAIMS", default_value = "2000")]
-    batch: NonZeroUsize,
+    /// The most to load in one step [default: 20000 with --table, and else 2000]. It takes fewer while a step would
+    /// outlast its snapshot.
+    #[arg(long, value_name = "RECORDS")]
+    batch: Option<NonZeroUsize>,
 }
 
-pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
+/// With no table named, it keeps the application's contents, `Usual`.
+pub async fn run<Usual: Contents + Default>(
+    member: &Member,
+    arguments: Arguments,
+) -> anyhow::Result<()> {
     // Not left to clap, whose error would repeat the password.
     let database: Database = arguments.database.parse()?;
-    let mut missed = 0;
-    let mirroring = async {
-        let mut mirror = open(member, &database, &arguments).await?;
-        if arguments.once {
-            catch_up(member, &mut mirror, &mut missed).await
-        } else {
-            Err(follow(member, &mut mirror).await)
-        }
-    };
+    let names = &arguments.tables;
+    if names.is_empty() {
+        return keep(member, &database, &arguments, Usual::default).await;
+    }
+    // The charter's file may be out of date. If it is not, no outage keeps a mirror from starting.
+    if Tables::check(&member.client, names).is_err() {
+        member.client.learn_charter(member.timeout).await?;
+        let checked = Tables::check(&member.client, names);
+        checked.map_err(|error| member.explain(error, names.iter().map(String::as_str)))?;
+    }
+    keep(member, &database, &arguments, || Tables::new(names)).await
+}
+
+async fn keep<C: Contents>(
+    member: &Member,
+    database: &Database,
+    arguments: &Arguments,
+    contents: impl Fn() -> C,
+) -> anyhow::Result<()> {
     // The exit code follows from the ledger's own error.
-    let result = mirroring.await.map_err(|error| match error {
-        Error::Ledger(error) => anyhow::Error::from(error),
-        error => error.into(),
-    });
-    warn_of_missed(missed);
-    let progress = result.with_context(|| format!("cannot mirror into {database}"))?;
+    let failure = |error| {
+        let error = match error {
+            Error::Ledger(error) => anyhow::Error::from(error),
+            error => error.into(),
+        };
+        error.context(format!("cannot mirror into {database}"))
+    };
+    let mut mirror = open(member, database, arguments, contents).await.map_err(failure)?;
+    let result = match arguments.once {
+        true => catch_up(member, &mut mirror).await,
+        false => Err(follow(member, &mut mirror).await),
+    };
+    let amiss = mirror.contents.report();
+    let progress = result.map_err(failure)?;
     let (as_of, records) = (progress.time(), progress.records as u64);
     if member.json {
-        return Ok(say_json(
-            &json!({ "as_of": as_of, "records": records, "missed_receipts": missed }),
-        )?);
+        let mut told = json!({ "as_of": as_of, "records": records });
+        amiss.into_iter().for_each(|(name, count)| told[name] = count.into());
+        return Ok(say_json(&told)?);
     }
     Ok(say(format!(
         "{database} is complete as of {as_of}, with {} written.",
@@ -62,15 +89,17 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Waits for a database that is away. With `--once`, it waits only for another mirror to unlock a file.
-async fn open(
+async fn open<C: Contents>(
     member: &Member,
     database: &Database,
     arguments: &Arguments,
-) -> Result<Mirror, Error> {
+    contents: impl Fn() -> C,
+) -> Result<Mirror<C>, Error> {
+    let batch = arguments.batch.unwrap_or(C::BATCH);
     let waits = !arguments.once || matches!(database, Database::Sqlite(_));
     let mut reported: Option<Instant> = None;
     loop {
-        match Mirror::open(member.client.clone(), database.clone(), arguments.batch).await {
+        match Mirror::open(member.client.clone(), database.clone(), batch, contents()).await {
             Err(error) if waits && database.is_away(&error) => {
                 if reported.is_none_or(|at| at.elapsed() >= REPORT_EVERY) {
                     tracing::warn!("{error}; still trying");
@@ -84,11 +113,7 @@ async fn open(
 }
 
 /// Returns the last step's progress, with the records of all.
-async fn catch_up(
-    member: &Member,
-    mirror: &mut Mirror,
-    missed: &mut usize,
-) -> Result<Progress, Error> {
+async fn catch_up(member: &Member, mirror: &mut Mirror<impl Contents>) -> Result<Progress, Error> {
     let bar = progress_bar(None);
     bar.set_message("waiting for a seal");
     let shards = Vec::from_iter(member.charter().shards());
@@ -99,7 +124,7 @@ async fn catch_up(
         if let Ok(Some(progress)) = &step {
             records += progress.records;
         }
-        match with_receipts(mirror, step, missed).await {
+        match followed_up(mirror, step).await {
             Ok(_)
                 if let Some(reached) = mirror.reached()
                     && reached.complete
@@ -122,16 +147,16 @@ async fn catch_up(
 
 /// Ends only with an error that will not pass. An outage of either side loses nothing, so it is only reported.
 /// No signal is caught, since any moment is as good as another to be killed at.
-async fn follow(member: &Member, mirror: &mut Mirror) -> Error {
+async fn follow(member: &Member, mirror: &mut Mirror<impl Contents>) -> Error {
     // When it last said that it was behind, unless it has since said that it is not.
     let mut reported: Option<Instant> = None;
-    let (mut is_following, mut missed) = (false, 0);
+    let mut is_following = false;
     loop {
         let is_due = reported.is_none_or(|at| at.elapsed() >= REPORT_EVERY);
         let step = mirror.step().await;
-        match with_receipts(mirror, step, &mut missed).await {
+        match followed_up(mirror, step).await {
             Ok(Some(progress)) if progress.complete => {
-                warn_of_missed(std::mem::take(&mut missed));
+                mirror.contents.report();
                 if !is_following {
                     tracing::info!("complete as of {}; following", progress.time());
                 }
@@ -156,22 +181,12 @@ async fn follow(member: &Member, mirror: &mut Mirror) -> Error {
     }
 }
 
-async fn with_receipts(
-    mirror: &mut Mirror,
+async fn followed_up(
+    mirror: &mut Mirror<impl Contents>,
     step: Result<Option<Progress>, Error>,
-    missed: &mut usize,
 ) -> Result<Option<Progress>, Error> {
     let progress = step?;
-    mirror.keep_receipts(missed).await.map(|()| progress)
-}
-
-fn warn_of_missed(missed: usize) {
-    if missed > 0 {
-        let receipts = count(missed as u64, "receipt");
-        tracing::warn!(
-            "missed {receipts}, which replicas no longer keep: see the view missed_receipts"
-        );
-    }
+    mirror.follow_up().await.map(|()| progress)
 }
 
 /// A replica that restarts loses its snapshots, and the next step takes a new one.

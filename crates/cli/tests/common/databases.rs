@@ -9,8 +9,8 @@ use ledgerline_cluster::Ports;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::common::eventually;
-use crate::common::tools::succeed;
+use super::eventually;
+use super::tools::succeed;
 
 pub const PASSWORD: &str = "hunter2";
 

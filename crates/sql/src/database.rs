@@ -1,4 +1,4 @@
-//! The two databases. All that differs between them is here.
+//! The two databases. What differs between them is here.
 
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
@@ -25,7 +25,7 @@ const LOCK: i64 = i64::from_be_bytes(*b"ledgerln");
 const SQLITE_BUSY: i32 = 5;
 
 /// For those of the mirror's tables whose usual names the member has taken.
-const PREFIX: &str = "ledgerline_";
+pub(crate) const PREFIX: &str = "ledgerline_";
 
 /// Where a mirror is kept: the path of a SQLite file, or a `postgres://` URL. It is shown without its password.
 #[derive(Clone)]
@@ -83,20 +83,34 @@ impl fmt::Display for Database {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Table {
+pub struct Table {
     pub name: &'static str,
     pub key: &'static str,
 }
 
 /// What to do with a row whose key is taken.
 #[derive(Clone, Copy)]
-pub(crate) enum IfTaken {
+pub enum IfTaken {
     Update,
     Skip,
 }
 
+/// The type of a column, and what its cells are in JSON.
+#[derive(Clone, Copy)]
+pub(crate) enum ColumnType {
+    Text,
+    /// A whole number, or its digits as text if it needs over 64 bits. SQLite would round those, but for a blob.
+    Number,
+    /// JSON, as text.
+    Json,
+    /// In hex.
+    Bytes,
+    /// As RFC 3339 has it.
+    Time,
+}
+
 /// Dropping it rolls back whatever it has not committed.
-pub(crate) struct Connection {
+pub struct Connection {
     driver: Driver,
     /// The names that get the [`PREFIX`] in every statement.
     pub renamed: Vec<String>,
@@ -166,7 +180,24 @@ impl Connection {
         }
     }
 
-    /// `statements` are this crate's own: what comes from the ledger is only ever a parameter.
+    /// The same, but it creates no file.
+    pub async fn open_existing(database: &Database) -> Result<Connection, Error> {
+        if let Database::Sqlite(path) = database {
+            path.metadata().map_err(sqlx::Error::Io)?;
+        }
+        Connection::open(database).await
+    }
+
+    pub fn is_sqlite(&self) -> bool {
+        matches!(self.driver, Driver::Sqlite(_))
+    }
+
+    /// A name as [`names`](Self::names) gives it.
+    pub(crate) fn folded(&self, name: &str) -> String {
+        if self.is_sqlite() { name.to_ascii_lowercase() } else { name.into() }
+    }
+
+    /// `statements` are a mirror's own: a record is only ever a parameter, and a name from the charter is quoted.
     fn named(&self, statements: &str) -> AssertSqlSafe<String> {
         let ends_word = |it: char| !it.is_ascii_alphanumeric() && it != '_';
         let pieces = statements.split_inclusive(ends_word).flat_map(|piece| {
@@ -254,31 +285,87 @@ impl Connection {
                 format!("{columns} FROM json_populate_recordset(NULL::{name}, $1::json)")
             }
         };
-        let action = match if_taken {
-            IfTaken::Update => format!("UPDATE SET {}", each(|it| format!("{it} = excluded.{it}"))),
-            IfTaken::Skip => "NOTHING".into(),
-        };
-        // Without a WHERE, SQLite takes ON for the start of a join's condition.
-        let statement = self.named(&format!(
-            "INSERT INTO {name} ({columns}) SELECT {source} WHERE true ON CONFLICT ({key}) DO {action}"
-        ));
+        let names = Vec::from_iter(first.keys().map(String::as_str));
         let rows = serde_json::to_string(rows).expect("it is JSON already");
-        on_either!(self, |it| in_time(sqlx::query(statement).bind(rows).execute(it))
+        self.execute(&insertion(name, key, &names, &source, if_taken), rows).await
+    }
+
+    pub(crate) fn type_name(&self, of: ColumnType) -> &'static str {
+        match (of, self.is_sqlite()) {
+            (ColumnType::Text, _) | (ColumnType::Json, true) => "TEXT",
+            (ColumnType::Json, false) => "JSONB",
+            (ColumnType::Number, true) => "INTEGER",
+            (ColumnType::Number, false) => "NUMERIC",
+            (ColumnType::Bytes, true) => "BLOB",
+            (ColumnType::Bytes, false) => "BYTEA",
+            (ColumnType::Time, _) => "TIMESTAMPTZ",
+        }
+    }
+
+    /// The expression for the cell at a `place` of the JSON list `value`.
+    fn cell(&self, place: usize, of: ColumnType) -> String {
+        let cell = format!("value ->> {place}");
+        match (of, self.is_sqlite()) {
+            (ColumnType::Bytes, true) => format!("unhex({cell})"),
+            (ColumnType::Bytes, false) => format!("decode({cell}, 'hex')"),
+            (ColumnType::Number, true) => {
+                format!("iif(typeof({cell}) = 'text', CAST({cell} AS BLOB), {cell})")
+            }
+            (_, true) => cell,
+            (_, false) => format!("CAST({cell} AS {})", self.type_name(of)),
+        }
+    }
+
+    /// Inserts or updates `rows`, a JSON list of lists with a cell for each column. All names are quoted already.
+    pub(crate) async fn upsert_cells(
+        &mut self,
+        table: &str,
+        key: &str,
+        columns: &[(String, ColumnType)],
+        rows: String,
+    ) -> Result<(), Error> {
+        let names = Vec::from_iter(columns.iter().map(|(name, _)| name.as_str()));
+        let cells = columns.iter().enumerate().map(|(place, (_, of))| self.cell(place, *of));
+        let source =
+            if self.is_sqlite() { "json_each($1)" } else { "jsonb_array_elements($1::jsonb)" };
+        let source = format!("{} FROM {source}", Vec::from_iter(cells).join(", "));
+        // The table itself may be named `excluded`.
+        let target = format!("{table} AS target");
+        self.execute(&insertion(&target, key, &names, &source, IfTaken::Update), rows).await
+    }
+
+    pub(crate) async fn delete(
+        &mut self,
+        table: &str,
+        key: &str,
+        keys: &[&str],
+    ) -> Result<(), Error> {
+        let condition = match self.driver {
+            _ if keys.is_empty() => return Ok(()),
+            Driver::Sqlite(_) => "IN (SELECT value FROM json_each($1))",
+            Driver::Postgres(_) => "= ANY (ARRAY(SELECT json_array_elements_text($1::json)))",
+        };
+        let statement = format!("DELETE FROM {table} WHERE {key} {condition}");
+        self.execute(&statement, Value::from(keys).to_string()).await
+    }
+
+    async fn execute(&mut self, statement: &str, parameter: String) -> Result<(), Error> {
+        let statement = self.named(statement);
+        on_either!(self, |it| in_time(sqlx::query(statement).bind(parameter).execute(it))
             .await
             .map(drop))
     }
+}
 
-    /// The two have no arithmetic on dates in common, so this view does it for the queries that need it.
-    pub async fn create_schema(&mut self) -> Result<(), Error> {
-        let age = match self.driver {
-            Driver::Sqlite(_) => "(strftime('%s', as_of) - strftime('%s', submitted_at)) / 86400",
-            Driver::Postgres(_) => "CAST(EXTRACT(DAY FROM as_of - submitted_at) AS INTEGER)",
-        };
-        self.run(include_str!("../schema.sql")).await?;
-        self.run(&format!(
-            "CREATE VIEW open_claims AS SELECT claims.*, {age} AS age_days FROM claims, mirror
-             WHERE stage IN ('submitted', 'approved')"
-        ))
-        .await
-    }
+fn insertion(table: &str, key: &str, columns: &[&str], source: &str, if_taken: IfTaken) -> String {
+    let updates = Vec::from_iter(columns.iter().map(|it| format!("{it} = excluded.{it}")));
+    let action = match if_taken {
+        IfTaken::Update => format!("UPDATE SET {}", updates.join(", ")),
+        IfTaken::Skip => "NOTHING".into(),
+    };
+    // Without a WHERE, SQLite takes ON for the start of a join's condition.
+    format!(
+        "INSERT INTO {table} ({}) SELECT {source} WHERE true ON CONFLICT ({key}) DO {action}",
+        columns.join(", ")
+    )
 }

@@ -1,0 +1,109 @@
+//! Any tables of the charter, each as one SQL table.
+//!
+//! **Invariant: while a table's row in `ledgerline_tables` says `complete`, its SQL table holds exactly the records
+//! that the member could read at that row's `as_of`.** [`place`] has the argument.
+
+mod columns;
+mod names;
+mod place;
+mod rights;
+mod stepping;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::time::Instant;
+
+use ledgerline_client::{Client, Level, Outage, Snapshot, TableScan, Timestamp};
+
+use self::place::Place;
+use self::stepping::Stepping;
+use crate::{Connection, Contents, Error, Progress, Step};
+
+/// They move in the same steps, so once they have caught up they are all of one moment.
+pub struct Tables {
+    /// By name, which is the order in which their places are locked. Each has the listing that the last step read
+    /// from, if any, so that the pages which that has read ahead are not wasted.
+    tables: BTreeMap<String, Option<TableScan>>,
+}
+
+impl Tables {
+    pub fn new(names: &[String]) -> Tables {
+        Tables { tables: names.iter().map(|name| (name.clone(), None)).collect() }
+    }
+
+    /// Fails unless the member may list each of these, by the charter that the client has.
+    pub fn check(client: &Client, names: &[String]) -> Result<(), ledgerline_client::Error> {
+        let (chain, now) = (client.charter(), client.now());
+        if chain.level_at(now) < Level::THIRD {
+            return Err(Outage::NoListings.into());
+        }
+        for name in names {
+            chain.at(now).layout(name)?;
+            chain.sight(client.member(), name, chain.epoch_of(now))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the furthest behind of their places, and whether any has moved.
+    async fn advance_each(
+        &mut self,
+        connection: &mut Connection,
+        snapshot: &Snapshot,
+        batch: usize,
+    ) -> Result<(Progress, bool), Error> {
+        let (client, began) = (snapshot.client(), Instant::now());
+        let mut all = Progress { as_of: Timestamp::NEVER, complete: true, records: 0 };
+        let mut has_moved = false;
+        for (name, scan) in &mut self.tables {
+            let mut place = Place::lock(connection, client, name).await?.ok_or(Error::Format)?;
+            if place.can_move_to(snapshot.epoch()) {
+                let stepping = Stepping { connection, snapshot, place: &mut place, batch, began };
+                all.records += stepping.run(scan).await?;
+                place.store(connection, client.charter()).await?;
+                has_moved = true;
+            }
+            all.as_of = all.as_of.min(client.charter().end_of(place.epoch()));
+            all.complete &= place.is_complete();
+        }
+        Ok((all, has_moved))
+    }
+}
+
+impl Contents for Tables {
+    const BATCH: NonZeroUsize = NonZeroUsize::new(20_000).unwrap();
+
+    async fn establish(
+        &mut self,
+        connection: &mut Connection,
+        client: &Client,
+    ) -> Result<(), Error> {
+        connection.begin_alone().await?;
+        for name in self.tables.keys() {
+            Place::establish(connection, client, name).await?;
+        }
+        connection.run("COMMIT").await
+    }
+
+    async fn advance(
+        &mut self,
+        connection: &mut Connection,
+        snapshot: &Snapshot,
+        batch: usize,
+    ) -> Result<Step, Error> {
+        let are_settled =
+            |all: &Tables| all.tables.keys().all(|name| rights::are_settled(snapshot, name));
+        snapshot.client().governing_charter().await?;
+        if !are_settled(self) {
+            return Ok(Step::Waited);
+        }
+        connection.begin().await?;
+        let step = match self.advance_each(connection, snapshot, batch).await {
+            Ok(_) | Err(Error::Ledger(_)) if !are_settled(self) => Step::Waited,
+            Ok((progress, true)) => Step::Moved(progress),
+            Ok((progress, false)) => Step::Stayed(progress),
+            Err(error) => return Err(error),
+        };
+        connection.run(if let Step::Moved(_) = step { "COMMIT" } else { "ROLLBACK" }).await?;
+        Ok(step)
+    }
+}
