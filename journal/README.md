@@ -44,7 +44,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Transactions that no one may decide](stranded-transactions.md). *Gone:* deciding with five, and the waiver ([bug 37](bugs/37-ties.md))
 - [A commit on five votes, and deciding with four replicas](four-replicas.md). *Gone:* the commit on five votes, ties and the waiver ([bug 37](bugs/37-ties.md))
 - [A second fault that lasts, and the replica that comes back](coming-back.md). *Gone:* ties, and the planned stop ([bug 37](bugs/37-ties.md))
-- [A feed that is cut on demand](change-feed.md)
+- [A feed that is cut on demand](change-feed.md), and [who made a change](feed-authors.md)
 - [Reading a whole table](whole-tables.md), and [an independent check of it](whole-tables-checked.md)
 - [Backup, audit and formats](backup-and-audit.md). *Gone:* backups from the middle of an epoch ([bug 15](bugs/15-lost-shard.md)), and the log that a restore wrote ([bug 2](bugs/02-empty-folders.md))
 - [Backups that cost what has changed](backup-costs.md), and the stall after a time without merges
@@ -170,6 +170,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Reading and writing X12](x12.md)
 - [Laying Harbor out as a stack](harbor-stack.md)
 - [A mirror that is of one moment](sql-mirror.md)
+- [Any table in SQL](any-table-in-sql.md)
 - [FHIR Claims on Harbor's records, and over HTTP](fhir.md). *Gone:* a claim for each item, for [one with lines](a-claims-life.md)
 - [What an operator can get wrong, and what a leaked key can do](what-an-operator-can-get-wrong.md). *Gone:* restoring a peer's backup ([bug 1](bugs/01-lent-backup.md))
 - [Naming the cause: clocks, seals and expired history](naming-the-cause.md)
