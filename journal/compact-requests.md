@@ -93,4 +93,5 @@ was sure to run that path. `--test-always-threaded` forces it, and `tests/operat
 - The lines hash every written key at a part's arrival and at each change of its lock. By digest that would save about
   0.5 µs, if the descriptor outlived the outcome.
 - The voter frees relayed verdicts and junk that a lane has allocated, for about 0.2 µs.
-- None of this helps a replica on one thread, which has no screen. With 16 shards on 32 cores, nearly all are.
+- None of this has been confirmed live, and none of it helps a replica on one thread, which has no screen. With 16
+  shards on 32 cores, nearly all are on one thread.

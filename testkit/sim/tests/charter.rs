@@ -161,6 +161,38 @@ fn a_parked_read_is_not_shown_what_was_written_after_its_grant_ended() {
 }
 
 #[test]
+fn a_grant_that_has_committed_lets_no_one_read_until_it_is_in_force() {
+    let mut world = World::new(Setup::default());
+    let mut readers = Vec::new();
+    let mut swap_readers = |world: &mut World| {
+        let mut terms = proposal(world, |_| {}).terms;
+        let records = terms.tables.iter_mut().find(|table| table.pattern.starts_with("rec/"));
+        std::mem::swap(&mut records.unwrap().read, &mut readers);
+        let change = proposal(world, |it| it.tables = terms.tables.clone());
+        enact(world, &change);
+        change.terms.begins()
+    };
+    let answers = |world: &mut World| {
+        cast().map(|replica| {
+            let query = Query { target: Target::Key(KEY.into()), at: None };
+            match world.ask(raw(LODGER), replica, Request::Read { tag: 9, query, full: true })[..] {
+                [Reply::Answer { .. }] => Ok(()),
+                [Reply::Refused { refusal, .. }] => Err(refusal),
+                ref other => panic!("{other:?}"),
+            }
+        })
+    };
+    let ends = swap_readers(&mut world);
+    world.run_for((ends + ms(100)).since(world.now()));
+
+    let begins = swap_readers(&mut world);
+    assert_eq!(answers(&mut world), [Err(Refusal::Denied(Violation::MayNotRead)); 6]);
+    world.run_for((begins + ms(100)).since(world.now()));
+    assert_eq!(answers(&mut world), [Ok(()); 6]);
+    world.settle();
+}
+
+#[test]
 fn a_key_that_is_about_to_be_rotated_cannot_write_into_its_successors_time() {
     let mut world = World::new(Setup::default());
     let change = proposal(&world, |terms| {
