@@ -200,8 +200,7 @@ impl RowCache {
             let (hash, mut piece) = self.piece(&row[1..]);
             (hash, value.map(|value| self.copy(&mut piece, &row[1..], value, Need::Outline)))
         };
-        let mut staged =
-            Vec::from_iter(rows.filter(|(row, _)| schema::is_looked_up(row)).map(stage));
+        let mut staged = Vec::from_iter(rows.filter(|(row, _)| schema::is_cached(row)).map(stage));
         staged.sort_by_key(|(hash, _)| piece_of(*hash));
         Staged(staged)
     }
@@ -347,6 +346,16 @@ mod tests {
             cache.write_staged(&staged, || ());
             assert_eq!(seen(&cache, "a/1", Need::Whole), (!has_expired).then(|| new.clone()));
         }
+    }
+
+    #[test]
+    fn the_rows_of_a_credit_limit_are_kept_and_those_of_an_index_are_not() {
+        let cache = RowCache::default();
+        let kept = ["account.round/a", "account.debits/a", "status.by_time/0/a.round"].map(|key| {
+            cache.write_through(change(key, Some(b"row")), drop);
+            seen(&cache, key, Need::Whole).is_some()
+        });
+        assert_eq!(kept, [true, true, false]);
     }
 
     #[test]

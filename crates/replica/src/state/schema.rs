@@ -86,6 +86,13 @@ pub fn is_looked_up(row: &[u8]) -> bool {
 /// Where all such rows lie.
 pub const LOOKED_UP: Range<&[u8]> = &[DATA]..&[DATA + 1];
 
+/// Whether a row is worth a place in the cache. The two tables that serve a credit limit have a dot in their names
+/// too, and every debit needs a row of each.
+pub(crate) fn is_cached(row: &[u8]) -> bool {
+    let table = row.split(|byte| *byte == b'/').next().unwrap_or_default();
+    is_looked_up(row) || is_data(row) && (table.ends_with(b".round") || table.ends_with(b".debits"))
+}
+
 /// Whether a row is in a space that only `scratch.rs` may read and write.
 pub(crate) fn is_in_spans(row: &[u8]) -> bool {
     row.first().is_some_and(|space| SPILL.contains(space) || *space == OLDER_WRITES)

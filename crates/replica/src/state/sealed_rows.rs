@@ -109,7 +109,7 @@ impl SealedRows {
     fn load<T>(&self, key: &Key, need: Need, look: impl FnOnce(Option<&[u8]>) -> T) -> (T, usize) {
         let name = name_of(key);
         // Over half of all rows are those of indexes, which are blank and nearly always scanned.
-        let row = match schema::is_looked_up(&name) {
+        let row = match schema::is_cached(&name) {
             true => self.cache.load(&name[1..], need, || self.store.get(&name)),
             false => self.store.get(&name),
         };
