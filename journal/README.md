@@ -82,6 +82,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [The order of locked keys](key-order.md). *Gone:* for [families](families.md)
 - [Families: a scan costs what it finds](families.md)
 - [Readers fetch, compare and answer](readers.md)
+- [One look at each key: the fast path of a vote](compact-keys.md)
 - [Bytes, hashes and rules](bytes-and-hashes.md). *Gone:* passing on outcomes
 - [Letting the stages run freely](free-running-stages.md)
 - [Counting packets, and sending fewer](packets.md)
