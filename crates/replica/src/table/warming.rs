@@ -1,6 +1,6 @@
 //! [Warming](warm) the entries and the keys that a batch is about to use.
 
-use ledgerline_protocol::{Item, Stamp, Write};
+use ledgerline_protocol::{Item, Stamp};
 
 use super::{Entry, Handle, Table};
 use crate::context::{Content, Context};
@@ -46,7 +46,7 @@ impl Table {
         let due = self.to_vote.iter().copied().take_while(|stamp| stamp.ts <= cx.clock);
         let entries = self.warm_entries(due.take(WARMED_VOTES));
         warm_headers(&entries);
-        warm_parts(&entries);
+        warm_items(&entries);
         let described = entries.iter().flat_map(|entry| &entry.pending.descriptor);
         warm(described.clone().map(|it| it.uses().len()));
         let digests = described.flat_map(|it| it.keys()).take(WARMED_KEYS);
@@ -98,14 +98,9 @@ pub(super) fn warm_headers(entries: &[&Entry]) {
     warm(parts.map(|it| it.bytes() + it.items.len() + it.scans.len() + usize::from(it.salt[0])));
 }
 
-/// Their items, and their values' digests.
-fn warm_parts(entries: &[&Entry]) {
+fn warm_items(entries: &[&Entry]) {
     warm(
         items(entries)
             .map(|it| it.key.as_str().bytes().last().map_or(0, usize::from) + it.access() as usize),
     );
-    warm(items(entries).map(|item| {
-        let value = if let Some(Write::Put(value)) = &item.write { value.len() } else { 0 };
-        value + item.quote.as_ref().and_then(|it| it.bytes().next()).map_or(0, usize::from)
-    }));
 }
