@@ -60,9 +60,16 @@ The last two are within the noise. We kept that warming, since a live replica's 
 a no where the recorded replica said yes. Its verdict needed that yes, and peers on a tape cannot make up for it. The
 builds that have the cache were played with a throwaway line that lets this one part pass.
 
+**It is not confirmed live.** We ran the benchmark three times on each side, on 32 cores, but our filter cut the voter's time
+from the output. Both sides saved 99.9%, with a p50 of 91, 78 and 76 ms before, and 81, 78 and 74 after. So `worst_case.rs` goes by the
+46 µs of the replica that the tape recorded, which had none of this. That is a mean over all parts, and not a deserted one's cost.
+
 ## How it was checked
 
-- **Against the old table.** FINGERPRINTS
+- **Against the old table.** We compared the fingerprints of 2,600 seeds, 600 of them with bills, before the survey and after
+  it, the slots and the descriptors. They cover the time and signature of every message. All seeds passed, and 2,598 were
+  the same. In seeds 1011 and 500000000369 the first difference is that a report comes 0.2 ms later, and the same answer 4 ms.
+  We think that other rows were cached, but did not trace that.
 - **Against the exact rules.** Every simulated replica asks them wherever a survey says yes, and panics if they differ.
   Half of all processes find their keys by 8 bits of the digest.
 - **Planted bugs.** Eight are new, and each was caught by its script or within 80 seeds.
