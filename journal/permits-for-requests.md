@@ -8,7 +8,7 @@ refused calls after every stall, which called for a probe to overrule it. All of
 
 ## The design
 
-A permit is now for one *request*, and the driver holds it. [The rules](../docs/internals/stalls.md#overload) are in the manual.
+A permit is now for one *request*, and the driver holds it. [The rules](../docs/internals/overload.md#reports-and-windows) are in the manual.
 
 | was | is | what judged it |
 |---|---|---|

@@ -3,7 +3,7 @@
 **The problem.** Honest writers can [starve a reader](bugs/166-starved-reader.md), and [an updater of two
 records](bugs/168-two-busy-records.md). Only writes keep a place in a key's line.
 
-**What was built, and is not in the product.** The patch, `journal/precedence.patch` in the repository, applies to 39e1f312. From level 2, a call that
+**What was built, and is not in the product.** [Priority](priority.md) took its place. The patch, `journal/precedence.patch` at 14efdf45, applies to 39e1f312. From level 2, a call that
 keeps losing sends `Request::Precedence`, and younger writes of its keys then wait, for at most one wait for a key.
 
 | in the simulator, calls that fail | without | with |

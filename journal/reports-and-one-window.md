@@ -4,7 +4,7 @@
 [Two estimators](delay-or-queue.md) tried, and [bug 171](bugs/171-delay-taken-for-a-queue.md) stayed open. Nor did a client see that it
 was over its quota until its parts were late, so a tight quota [still collapsed](queueing.md#on-real-processes) a shard.
 
-**The result.** A replica tells each member its queue delay, and one window follows that. [The manual](../docs/internals/stalls.md#overload)
+**The result.** A replica tells each member its queue delay, and one window follows that. [The manual](../docs/internals/overload.md#reports-and-windows)
 has the rules. Noise no longer sheds calls, and a tight quota no longer collapses a shard. **Still missed:** a shard whose ordinary load
 is at a tight quota's limit does not recover in 5 s, and a few outcomes can be unknown.
 

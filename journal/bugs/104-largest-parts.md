@@ -37,7 +37,7 @@ attack it may have 32 MiB, where it could earn 84. A part that only some replica
 counted attempts, so it sent eight at once, and eight more each second as their slots lapsed. That is 4 MB a second, and the first 4 MB alone took 2.4 s to be
 decided on eight cores. All but one were refused, and the inquiries that would have ended them waited behind the later parts.
 
-Now [bulky attempts](../../docs/internals/stalls.md#overload) are also limited by their bytes. On four cores, five runs of each side by side:
+Now [bulky attempts](../../docs/internals/overload.md#reports-and-windows) are also limited by their bytes. On four cores, five runs of each side by side:
 
 | | sent | saved | unknown | slowest attempt |
 |---|---|---|---|---|

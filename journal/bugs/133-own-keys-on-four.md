@@ -36,7 +36,7 @@ Its member tries again at once and never sends less. A real client does send les
 stayed at its floor too, with about 60 parts in line.
 
 The refusals for overload are the client's own: the call stood in line for [its concurrency
-limit](../../docs/internals/stalls.md#overload) until it was shed, or had too little time left. A throttled attempt lowers that limit in
+limit](../../docs/internals/overload.md#reports-and-windows) until it was shed, or had too little time left. A throttled attempt lowers that limit in
 every shard that it names, so calls on one shard suffer too. But those cores were also truly overloaded, and the two were not told apart.
 
 **Failed attempts.** The figures are calls saved of the test's 250, where the code saves 143.

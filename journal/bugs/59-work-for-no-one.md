@@ -9,7 +9,7 @@ and broadcast an ack for each, which took the p99 from 90 ms to over 900. And ea
 already decided, and fetches on one peer's word, come from a bucket of 100 a second for each party. They are throttled and not removed, since a lone witness needs them.
 
 Prices have now been found too low three times, so there is also a backstop that needs none. The server lends the replica a stopwatch, a tick gives 50 ms each to messages, votes and
-checks, and once one of those runs long, whoever has had the least time goes next: [the stopwatch](../../docs/internals/stalls.md#the-scheduler).
+checks, and once one of those runs long, whoever has had the least time goes next: [the stopwatch](../../docs/internals/overload.md#the-scheduler).
 
 **Test.** The four in `recovery::hearsay`. For the backstop, `work_that_takes_longer_than_its_price_is_put_off_and_others_go_before_it` and those of `policy::rota`.
 

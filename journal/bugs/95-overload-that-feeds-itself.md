@@ -14,7 +14,7 @@ many members with few calls each, as the exchange has. With 40 members one shard
    so what work it did was thrown away, and was asked for again.
 3. **The more there was to read, the less was done.** Messages had a shift of 50 ms in ticks that took 200 to 400.
 
-**Fix.** A shard that has left a request unanswered for a second is [*behind*](../../docs/internals/stalls.md#overload). It is sent no new
+**Fix.** A shard that has left a request unanswered for a second is [*behind*](../../docs/internals/overload.md#reports-and-windows). It is sent no new
 attempt and no repeat, but only a probe, until it answers one in time. The client then begins again with one slot. So what one party has waiting
 there is what it began in one second, whatever is offered. It takes three silent replicas, and any answer counts, so neither a liar nor a member
 that holds a key can bring it about. A backlog no longer delays positions, and gets as much time as reading and writing took.

@@ -193,9 +193,10 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [163. A damaged store on a volume of its own is never repaired](163-store-on-its-own-volume.md)
 - [164. A replica that loses an empty marker file exits at every start](164-lost-marker.md)
 - [165. After a long outage, outcomes and receipts expire before they can be had](165-pruned-as-an-outage-ends.md)
-- [166. A few honest writers make a record unreadable](166-starved-reader.md) (**open**)
+- [166. A few honest writers make a record unreadable](166-starved-reader.md)
 - [167. Calls that debit an account with a credit limit never shared a batch](167-debits-go-alone.md) (**open**)
-- [168. Calls that each update two busy records often end as conflicts](168-two-busy-records.md) (**open**)
+- [168. Calls that each update two busy records often end as conflicts](168-two-busy-records.md) (a stated limit)
+- [590. A record that is past its capacity can fail its readers](590-readers-of-a-full-record.md) (**open**)
 - [169. A member on a narrow link could not save a large value, or many at once](169-narrow-uplink.md) (**open**)
 - [170. A member on a narrow link could not read a large value](170-narrow-downlink.md) (**open**)
 - [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md)
