@@ -6,10 +6,10 @@ use std::collections::{BinaryHeap, VecDeque};
 use ledgerline_protocol::{Stamp, Timestamp};
 
 use crate::context::Context;
-use crate::table::{Entry, Handle, Table};
+use crate::table::{Handle, Table};
 
-/// The stamp finds an entry that has been spilled since, and has the oldest go first.
-type Alarm = (Timestamp, Stamp, Handle);
+/// The stamp has the oldest go first, and finds an entry that was spilled, which has no handle.
+type Alarm = (Timestamp, Stamp, Option<Handle>);
 
 #[derive(Default)]
 pub(super) struct Alarms {
@@ -21,12 +21,8 @@ pub(super) struct Alarms {
     unswept: usize,
 }
 
-fn is_set_for(entry: &Entry, at: Timestamp) -> bool {
-    entry.talk.wakes_at == Some(at) && entry.state().verdict().is_none()
-}
-
 fn is_needed(table: &Table, &(at, _, handle): &Alarm) -> bool {
-    table.live(handle).is_none_or(|entry| is_set_for(entry, at))
+    handle.is_none_or(|handle| table.live(handle).is_some_and(|entry| entry.alarm() == Some(at)))
 }
 
 /// `None` if the entry's alarm is set for sooner.
@@ -34,7 +30,7 @@ fn bring_forward(table: &mut Table, handle: Handle, at: Timestamp) -> Option<Ala
     let entry = &mut table[handle];
     entry.talk.wakes_at.is_none_or(|set| at < set).then(|| {
         entry.talk.wakes_at = Some(at);
-        (at, entry.stamp, handle)
+        (at, entry.stamp, Some(handle))
     })
 }
 
@@ -53,6 +49,12 @@ impl Alarms {
             true => self.firsts.extend(bring_forward(table, handle, at)),
             false => self.set(table, handle, at),
         }
+    }
+
+    /// Keeps the alarms of the entries that have been spilled since the last call.
+    pub fn keep_spilled(&mut self, table: &mut Table) {
+        let spilled = table.spilled_alarms.drain(..);
+        self.heap.extend(spilled.map(|(at, stamp)| Reverse((at, stamp, None))));
     }
 
     /// Drops those that are not needed, once half are new. That costs far less than to take each from the heap.
@@ -78,7 +80,8 @@ impl Alarms {
         {
             let first = self.firsts.pop_front_if(|alarm| alarm.0 == next);
             let (at, stamp, _) = first.or_else(|| self.heap.pop().map(|it| it.0))?;
-            if let Some(handle) = table.load(cx, stamp).filter(|it| is_set_for(&table[*it], at)) {
+            if let Some(handle) = table.load(cx, stamp).filter(|it| table[*it].alarm() == Some(at))
+            {
                 table[handle].talk.wakes_at = None;
                 return Some(handle);
             }

@@ -159,6 +159,7 @@ impl Agreement {
     /// Ends a tick: sends what we have said, and asks for the next when it is needed.
     pub fn flush(&mut self, cx: &mut Context, table: &mut Table) {
         telling::send_batch(cx, table, &mut self.pace);
+        self.alarms.keep_spilled(table);
         self.alarms.sweep(table);
         cx.wake_by(self.alarms.next(table));
         if let Some(first) = self.muted.first() {

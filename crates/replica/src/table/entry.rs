@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Certificate, Decision, Header, Part, Stamp, Statement, Verdict};
+use ledgerline_protocol::{
+    Certificate, Decision, Header, Part, Stamp, Statement, Timestamp, Verdict,
+};
 
 use super::entries::VACANT;
 use super::{Askers, PendingBox, Proofs, Talk};
@@ -113,6 +115,11 @@ impl Entry {
     pub fn verdict(&self) -> Option<Verdict> {
         let round = self.state.verdict()?;
         Some(Verdict { round, acks: self.proofs.as_ref()?.signatures() })
+    }
+
+    /// When agreeing is to look at it again.
+    pub fn alarm(&self) -> Option<Timestamp> {
+        self.talk.wakes_at.filter(|_| self.state.verdict().is_none())
     }
 
     /// What the shard's verdict is for.

@@ -58,6 +58,8 @@ pub(crate) struct Table {
     pub to_answer: Vec<(Handle, Address, bool)>,
     /// Our votes and acks, until a batch takes them.
     pub unsent: Vec<Said>,
+    /// The alarms of entries that have been spilled, until agreeing takes them.
+    pub spilled_alarms: Vec<(Timestamp, Stamp)>,
     /// Pairs of a transaction and one that is waiting for it.
     waiters: BTreeSet<(Stamp, Stamp)>,
     /// The parts whose locks have changed, until the reads that wait for their keys have been told.

@@ -116,6 +116,7 @@ impl Table {
         let mut batch = ScratchRows::new();
         for stamp in stamps {
             let mut entry = self.evict(cx, self.find(stamp).expect("it is in memory"));
+            self.spilled_alarms.extend(entry.alarm().map(|at| (at, stamp)));
             if !entry.is_committed() {
                 (entry.part, entry.part_logged) = (None, false);
             }
