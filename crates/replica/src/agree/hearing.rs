@@ -100,9 +100,9 @@ impl Agreement {
         signed: Verified<SignedBatch>,
     ) {
         let batch = signed.batch().clone();
-        let mut words = Vec::with_capacity(batch.said.len());
+        let (mut words, mut find) = (Vec::with_capacity(batch.said.len()), table.finder());
         words.extend(
-            counted(cx, peer, &signed).map(|(said, place)| (place, table.find(said.stamp))),
+            counted(cx, peer, &signed).map(move |(said, place)| (place, find(&said.stamp))),
         );
         let times = words.iter().map(|(place, _)| batch.said[*place as usize].stamp.ts);
         let Some(last) = times.max() else { return };

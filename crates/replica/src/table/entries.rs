@@ -117,18 +117,32 @@ impl Entries {
         Some(self.at(handle.place)).filter(|entry| entry.serial == handle.serial)
     }
 
-    fn search(&self, stamp: &Stamp, is_it: impl Fn(u32) -> bool) -> Option<u32> {
-        let (span, hash) = (self.spans.get(&span_of(stamp))?, self.hash(stamp));
-        span.places.find(hash.wide(), |it| it.0 == hash && is_it(it.1)).map(|it| it.1)
+    pub fn find(&self, stamp: &Stamp) -> Option<Handle> {
+        self.find_in(self.spans.get(&span_of(stamp))?, stamp)
     }
 
-    pub fn find(&self, stamp: &Stamp) -> Option<Handle> {
-        self.search(stamp, |place| self.at(place).stamp == *stamp).map(|place| self.handle(place))
+    fn find_in(&self, span: &Span, stamp: &Stamp) -> Option<Handle> {
+        let hash = self.hash(stamp);
+        let found =
+            span.places.find(hash.wide(), |it| it.0 == hash && self.at(it.1).stamp == *stamp);
+        found.map(|it| self.handle(it.1))
+    }
+
+    /// The same, for many stamps that mostly lie in the span of the one before.
+    pub fn finder(&self) -> impl FnMut(&Stamp) -> Option<Handle> {
+        let mut last = (u64::MAX, None);
+        move |stamp| {
+            if last.0 != span_of(stamp) {
+                last = (span_of(stamp), self.spans.get(&span_of(stamp)));
+            }
+            self.find_in(last.1?, stamp)
+        }
     }
 
     /// Nearly always the entry of this stamp, which it does not read.
     pub fn guess(&self, stamp: &Stamp) -> Option<&Entry> {
-        self.search(stamp, |_| true).map(|place| self.at(place))
+        let (span, hash) = (self.spans.get(&span_of(stamp))?, self.hash(stamp));
+        span.places.find(hash.wide(), |it| it.0 == hash).map(|it| self.at(it.1))
     }
 
     pub fn insert(&mut self, entry: Entry) -> Handle {
@@ -156,13 +170,14 @@ impl Entries {
         first
     }
 
-    pub fn remove(&mut self, handle: Handle) -> Entry {
-        let entry = std::mem::replace(&mut self[handle], Entry::vacant());
-        let (number, hash) = (span_of(&entry.stamp), self.hash(&entry.stamp));
+    /// Its place is left as it is until the next entry comes, so the caller should take whatever is large.
+    pub fn remove(&mut self, handle: Handle) -> &mut Entry {
+        let stamp = self[handle].stamp;
+        let (number, hash) = (span_of(&stamp), self.hash(&stamp));
         let span = self.spans.get_mut(&number).expect("every entry has its span");
         let found = span.places.find_entry(hash.wide(), |it| it.1 == handle.place);
         found.ok().expect("every entry can be found").remove();
-        span.order.get_mut().map(|order| order.remove(&entry.stamp));
+        span.order.get_mut().map(|order| order.remove(&stamp));
         if span.places.is_empty() {
             self.spans.remove(&number);
             self.numbers.remove(&number);
@@ -170,6 +185,8 @@ impl Entries {
             span.places.shrink_to_fit(|it| it.0.wide());
         }
         self.vacant.push(handle.place);
+        let entry = self.at_mut(handle.place);
+        entry.serial = VACANT;
         entry
     }
 
@@ -240,6 +257,10 @@ mod tests {
             }
             let (first, second) = (draw(), draw());
             let stamps = first.min(second)..first.max(second);
+            assert!(
+                [first, second].map(|it| model.get(&it).copied())
+                    == [&first, &second].map(entries.finder())
+            );
             let wanted = model.range(stamps.clone());
             assert!(entries.list(stamps.clone()).iter().eq(wanted.clone().map(|it| it.1)));
             if step % 50 == 0 {
@@ -248,7 +269,7 @@ mod tests {
             assert_eq!(entries.len(), model.len());
         }
         assert!(gone.iter().all(|handle| entries.live(*handle).is_none()));
-        model.into_values().for_each(|handle| drop(entries.remove(handle)));
+        model.into_values().for_each(|handle| _ = entries.remove(handle));
         assert!(entries.spans.is_empty() && entries.numbers.is_empty());
     }
 }

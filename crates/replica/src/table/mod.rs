@@ -104,6 +104,11 @@ impl Table {
         self.entries.find(&stamp)
     }
 
+    /// The same, for one stamp after another.
+    pub fn finder(&self) -> impl FnMut(&Stamp) -> Option<Handle> {
+        self.entries.finder()
+    }
+
     /// The same, for a look at it.
     pub fn get(&self, stamp: Stamp) -> Option<&Entry> {
         self.find(stamp).map(|handle| &self[handle])
@@ -242,20 +247,23 @@ impl Table {
         &self.unsettled
     }
 
-    /// Takes a transaction, and all that hangs on it, out of memory.
-    fn evict(&mut self, cx: &mut Context, handle: Handle) -> Entry {
+    /// Takes a transaction, and all that hangs on it, out of memory. Returns what is costly to free.
+    fn evict(&mut self, cx: &mut Context, handle: Handle) -> impl Send + use<> {
         self.set_lock(cx, handle, Lock::None);
-        let mut entry = self.entries.remove(handle);
+        let entry = self.entries.remove(handle);
         if entry.is_unsettled {
             self.unsettled.remove(&entry.stamp);
         }
+        let mut pending = entry.pending.take();
         if let Some(header) = &entry.header {
-            if let Some(mut pending) = entry.pending.take() {
-                cx.policy.release(header, &mut pending.usage);
-            }
+            pending.iter_mut().for_each(|it| cx.policy.release(header, &mut it.usage));
             cx.policy.reweigh(header, entry.charge, Charge::default());
         }
-        entry
+        // A verdict has ended them, and no more are kept.
+        if entry.state.verdict().is_none() {
+            entry.talk.forget_words();
+        }
+        (entry.header.take(), entry.part.take(), entry.proofs.take())
     }
 
     /// Drops all that is left of the epochs through `epoch`, with a last `look` at each transaction.

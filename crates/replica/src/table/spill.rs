@@ -115,14 +115,16 @@ impl Table {
         cx.events.note(Event::Spilled);
         let mut batch = ScratchRows::new();
         for stamp in stamps {
-            let mut entry = self.evict(cx, self.find(stamp).expect("it is in memory"));
+            let handle = self.find(stamp).expect("it is in memory");
+            let entry = &mut self.entries[handle];
             self.spilled_alarms.extend(entry.alarm().map(|at| (at, stamp)));
             if !entry.is_committed() {
                 (entry.part, entry.part_logged) = (None, false);
             }
             let writes = entry.part.iter().flat_map(|part| part.writes());
             writes.for_each(|(key, _)| cx.ledger.note_spilled_write(key));
-            batch.extend(all_rows(&entry));
+            batch.extend(all_rows(entry));
+            self.evict(cx, handle);
         }
         cx.ledger.write_spilled(cx.closed(), &batch);
     }
