@@ -1,6 +1,6 @@
 //! Turning what a transaction read and wrote into its header and parts.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -8,10 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::limits::PART_STEPS;
-use crate::table::{Consequences, Records, Writer};
+use crate::table::{Consequences, Quote, Records, Writer};
 use crate::{
-    Charter, Contents, Entry, Fields, Hasher, Header, Item, Key, Kind, Location, MemberId, Net,
-    Part, Salt, Scan, ShardId, Shared, Steps, Timestamp, Transfer, Value, Version, Violation,
+    Charter, Contents, Digest, Entry, Fields, Hasher, Header, Item, Key, Kind, Location, MemberId,
+    Net, Part, Salt, Scan, ShardId, Shared, Steps, Timestamp, Transfer, Value, Version, Violation,
     Write,
 };
 
@@ -97,6 +97,7 @@ impl Draft {
                 read: reads.next_if(|it| it.0 == key).map(|it| it.1),
                 write: writes.next_if(|it| it.0 == key).map(|it| it.1),
                 consulted_by: RefCell::default(),
+                is_pinned: Cell::new(false),
             });
         }
         Ok(uses)
@@ -224,6 +225,8 @@ struct Use<'a> {
     write: Option<&'a Write>,
     /// The shards whose rules rely on a quote of it.
     consulted_by: RefCell<SmallVec<[ShardId; 4]>>,
+    /// Whether a rule has compared its body with the one that was read.
+    is_pinned: Cell<bool>,
 }
 
 impl Use<'_> {
@@ -268,6 +271,12 @@ impl Records for (&Rehearsal<'_>, ShardId) {
             None if rehearsal.charter.locate_text(key).is_err() => Ok(None),
             _ => Ok(self.before(key)?.map(|(_, fields)| fields)),
         }
+    }
+
+    fn had_digest(&self, key: &str, digest: Digest) -> Result<bool, Violation> {
+        let used = self.0.use_of(key).ok_or(Violation::Unquoted)?;
+        used.is_pinned.set(true);
+        Ok(self.0.draft.held.get(used.key).ok_or(Violation::Unquoted)?.digest() == digest)
     }
 }
 
@@ -338,9 +347,11 @@ impl<'a> Rehearsal<'a> {
             (None, by) => by.contains(&shard),
         };
         let item = |used: &Use| {
-            let is_quoted = used.location.has_fields() && !used.consulted_by.borrow().is_empty();
+            let is_pinned = used.is_pinned.get();
+            let is_quoted =
+                is_pinned || used.location.has_fields() && !used.consulted_by.borrow().is_empty();
             let found = is_quoted.then(|| self.found(used).ok()?).flatten();
-            let quote = found.map(|_| Fields::quote(&self.draft.held[used.key]).as_str().into());
+            let quote = found.map(|_| Quote::write(&self.draft.held[used.key], is_pinned));
             Item { quote, ..Item::new(used.key, used.read.copied(), used.write.cloned()) }
         };
         let derived = of_shard(&self.consequences, shard).map_or(&[][..], |it| &it.writes);

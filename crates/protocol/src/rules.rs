@@ -11,10 +11,10 @@ use smallvec::SmallVec;
 
 use crate::amendment::check_change;
 use crate::shared::View;
-use crate::table::{Consequences, Location, Origin, Records, Writer};
+use crate::table::{Consequences, Location, Origin, Quote, Records, Writer};
 use crate::{
-    Charter, Fields, Header, IDEMPOTENCY_TABLE, Item, Kind, Level, MemberTerms, Part, RuleId,
-    ShardId, Steps, TableId, Timestamp, Version, Write, limits,
+    Charter, Digest, Fields, Header, IDEMPOTENCY_TABLE, Item, Kind, Level, MemberTerms, Part,
+    RuleId, ShardId, Steps, TableId, Timestamp, Version, Write, limits,
 };
 
 /// Most parts have no more, and are checked without allocating.
@@ -97,8 +97,8 @@ pub(crate) fn require(holds: bool, otherwise: Violation) -> Result<(), Violation
 impl Part {
     /// Rules run on these before anyone knows that they are true.
     fn quotes(&self) -> impl Iterator<Item = &str> {
-        let shared = self.shared.quotes.iter().map(|(_, quote)| quote);
-        self.items.iter().map(|item| &item.quote).chain(shared).filter_map(Option::as_deref)
+        let shared = self.shared.quotes.iter().filter_map(|(_, quote)| quote.as_deref());
+        self.items.iter().filter_map(|item| Some(item.quoted()?.line)).chain(shared)
     }
 
     /// Checks this as `shard`'s part under `header`, which has passed [`Header::check`].
@@ -172,8 +172,10 @@ impl View<'_> {
         let mut derived = SmallVec::<[_; FEW_ITEMS]>::new();
         for (item, location) in self.part.items.iter().zip(self.locations) {
             require(location.is_in(self.shard), Violation::WrongShard)?;
-            let may_quote = location.has_fields() && matches!(item.read, Some(Version::Written(_)));
-            require(item.quote.is_none() || may_quote, Violation::Malformed)?;
+            require(
+                item.quoted().is_none_or(|it| item.may_have(it, location)),
+                Violation::Malformed,
+            )?;
             if location.is_derived() && item.write.is_some() {
                 item.read.map_or(Ok(()), |_| item.check_read(location, author))?;
                 if location.table.origin == Origin::Index || !self.part.begins_round(item, charter)
@@ -245,19 +247,29 @@ impl Records for View<'_> {
             _ => Ok(item.found(location, self.writer.charter)?.map(|(_, fields)| fields)),
         }
     }
+
+    fn had_digest(&self, key: &str, digest: Digest) -> Result<bool, Violation> {
+        let pin = self.item(key).and_then(|(item, _)| item.quoted()?.pin);
+        Ok(pin.ok_or(Violation::Unquoted)?.is(digest))
+    }
 }
 
 impl Item {
+    fn may_have(&self, quote: Quote, location: &Location) -> bool {
+        matches!(self.read, Some(Version::Written(_)))
+            && if quote.pin.is_some() { location.compares_bodies() } else { location.has_fields() }
+    }
+
     /// The record as the transaction read it, with the time at which it was written.
     pub(crate) fn found(
         &self,
         location: &Location,
         charter: &Charter,
     ) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
-        match (self.read, self.quote.as_deref()) {
+        match (self.read, self.quoted()) {
             (Some(Version::Absent), _) => Ok(None),
             (Some(Version::Written(stamp)), Some(quote)) => {
-                Ok(Some((stamp.ts, location.fields_of_line(quote, stamp.ts, charter))))
+                Ok(Some((stamp.ts, location.fields_of_line(quote.line, stamp.ts, charter))))
             }
             (Some(Version::Written(stamp)), None) if !location.has_fields() => {
                 Ok(Some((stamp.ts, Fields(""))))

@@ -1,5 +1,7 @@
 //! Tables: what their keys look like, where they live, who may use them, and on what conditions.
 
+mod amending;
+mod body;
 mod credit;
 mod declared;
 mod expression;
@@ -16,6 +18,7 @@ mod terms;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::body::Quote;
 pub use self::credit::{Cover, CreditLine, CreditRound};
 pub use self::declared::RuleId;
 pub(crate) use self::declared::{Consequences, Writer};
@@ -28,7 +31,7 @@ pub(crate) use self::segments::Segments;
 pub use self::steps::Steps;
 pub use self::terms::{TableTerms, TransferTerms};
 use self::{declared::Declared, fields::Field, mistake::at};
-use crate::{CharterError, LOADER, MemberTerms, ShardId, Terms, Violation, limits};
+use crate::{Charter, CharterError, LOADER, MemberTerms, ShardId, Terms, Violation, limits};
 
 /// The table that every charter has, where members record their idempotency keys.
 pub const IDEMPOTENCY_TABLE: &str = "request";
@@ -125,7 +128,7 @@ fn braced(text: &str) -> Option<&str> {
 /// The tables of a charter, each followed by those that serve it. No later charter changes which
 /// those are, so all keep their numbers.
 pub(crate) fn compile(charter: &Terms) -> Result<Vec<Table>, CharterError> {
-    let Terms { tables: listed, members, loading, .. } = charter;
+    let Terms { tables: listed, members, loading, level, .. } = charter;
     let requests = TableTerms::idempotency().created_by(loading.then_some(LOADER).as_slice());
     let blame = |terms: &TableTerms, mistake| CharterError::Table(terms.pattern.clone(), mistake);
     let (mut tables, mut places) = (Vec::new(), Vec::new());
@@ -143,11 +146,19 @@ pub(crate) fn compile(charter: &Terms) -> Result<Vec<Table>, CharterError> {
     }
     // Rules come second, since they may name any table.
     for (terms, place) in listed.iter().zip(places.into_iter().skip(1)) {
-        let declared = Declared::compile(terms, &tables[place], &tables, members);
+        let declared = Declared::compile(terms, &tables[place], &tables, members, *level);
         tables[place].declared = declared.map_err(|mistake| blame(terms, mistake))?;
         tables[place].is_loading = *loading;
     }
     Ok(tables)
+}
+
+impl Charter {
+    /// The tables that its terms list, each as written and as compiled.
+    fn listed_tables(&self) -> impl Iterator<Item = (&TableTerms, &Table)> {
+        let tables = self.tables().iter().filter(|table| table.origin == Origin::Listed);
+        self.terms().tables.iter().zip(tables.skip(1))
+    }
 }
 
 impl Table {

@@ -11,8 +11,8 @@ use smallvec::SmallVec;
 
 use crate::encoding::count_up_to;
 use crate::{
-    Charter, ConsortiumId, Digest, Fields, Hasher, Invalid, Key, KeyRange, MemberId, Part,
-    ReplicaId, Round, Seat, ShardId, Shared, Timestamp, limits,
+    Charter, ConsortiumId, Digest, Hasher, Invalid, Key, KeyRange, MemberId, Part, ReplicaId,
+    Round, Seat, ShardId, Shared, Timestamp, limits,
 };
 
 /// The hash of a header.
@@ -341,7 +341,8 @@ impl Access {
 pub struct Item {
     pub key: Key,
     pub read: Option<Version>,
-    /// The [`Fields`] of the version that was read, if a rule consults them.
+    /// The [`Fields`](crate::Fields) of the version that was read, if a rule consults them. Where rules compare bodies,
+    /// the digest of its whole value comes first.
     pub quote: Option<Box<str>>,
     pub write: Option<Write>,
 }
@@ -349,12 +350,6 @@ pub struct Item {
 impl Item {
     pub fn new(key: impl Into<Key>, read: Option<Version>, write: Option<Write>) -> Item {
         Item { key: key.into(), read, quote: None, write }
-    }
-
-    /// Whether it quotes something other than the fields of `value`, the version that it read.
-    pub fn misquotes(&self, value: &[u8]) -> bool {
-        let quote = self.quote.as_deref().map(Fields);
-        quote.is_some() && quote != Some(Fields::quote(value))
     }
 
     pub fn access(&self) -> Access {

@@ -57,6 +57,16 @@ impl Batch {
         })
     }
 
+    /// Whether `call` replaces one of its writes whose rules use `now`. Voters see only the last write, so the one
+    /// before would be saved at a time at which no one had checked it.
+    pub fn has_timed_write_under(&self, call: &ReadWriteSet, charter: &Charter) -> bool {
+        let is_timed = |key: &Key| {
+            matches!(self.rw_set.writes.get(key), Some(Write::Put(_) | Write::Delete))
+                && charter.locate(key).is_ok_and(|it| it.uses_now())
+        };
+        charter.uses_now() && call.writes.keys().any(is_timed)
+    }
+
     /// Adds a call that has run on top of it, and would by itself send `bytes`. Returns no seat if
     /// the two cannot be one transaction.
     pub fn take(&mut self, call: &ReadWriteSet, bytes: usize, room: usize) -> Option<Seat> {

@@ -94,6 +94,7 @@ impl Run<'_> {
         // It queues again behind the batch, which those after it can still join.
         let must_follow = |it: &Batch| {
             it.offsets(call, self.link.charter())
+                || it.has_timed_write_under(call, self.link.charter().at(self.link.now()))
                 || it.concerns_others(call) && !self.link.has_excerpts(self.link.now())
         };
         if self.open_batch().is_some_and(must_follow) {
@@ -135,7 +136,8 @@ impl Run<'_> {
         let mut draft = call.as_it_ran(self.link.now());
         self.member.debits(&draft).into_iter().for_each(|it| it.assume_cover(&mut draft));
         let submission = self.link.build(&draft, self.link.now())?;
-        submission.check(self.link.charter())?;
+        let checked = submission.check(self.link.charter());
+        checked.map_err(|it| self.link.denial_of(&draft, submission.header.ts(), it))?;
         Ok(submission.parts.iter().map(|(_, part)| part.bytes()).sum())
     }
 

@@ -287,8 +287,9 @@ impl<'a> Run<'a> {
             if let Some(checked) = checked {
                 // What it read for the rules, and the rounds of its debits, may suit another charter.
                 let versions = [submission.header.charter(), link.governing_version()];
-                checked.map_err(|violation| {
-                    if versions == [began_under; 2] { violation.into() } else { Error::Conflict }
+                checked.map_err(|violation| match versions == [began_under; 2] {
+                    true => link.denial_of(&draft, submission.header.ts(), violation),
+                    false => Error::Conflict,
                 })?;
             } else {
                 submission.check_sendable()?;

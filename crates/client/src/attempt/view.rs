@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use ledgerline_protocol::{Entry, Key, KeyRange, Target, Timestamp, Value};
+use ledgerline_protocol::{Charter, Entry, Key, KeyRange, Target, Timestamp, Value};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::idempotency::Idempotency;
@@ -92,7 +92,11 @@ impl View {
     /// Has `key` pass for the version in `entry`, unless this client knows anything of it. Says whether it does.
     pub fn presume(&self, key: Key, entry: Entry) -> bool {
         let mut rw_set = self.rw_set();
+        let needs_body = |it: &Charter| it.locate(&key).is_ok_and(|it| it.compares_bodies());
+        let link = &self.member.link;
         let is_unknown = self.may_guess
+            && !needs_body(link.charter())
+            && !needs_body(link.charter().at(link.now()))
             && self.member.cache.stamp(&key).is_none()
             && !rw_set.seen.contains_key(&key)
             && !rw_set.presumed.contains_key(&key);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ledgerline_commit::{Done, Session};
 use ledgerline_protocol::{
-    Built, Disclosure, Draft, Header, Level, Proof, Reason, Refusal, ShardId, Submission,
-    Timestamp, Verified, Version,
+    Built, Disclosure, Draft, Header, Key, Level, Location, Proof, Reason, Refusal, ShardId,
+    Submission, Timestamp, Verified, Version, Violation,
 };
 
 use super::call::Call;
@@ -98,6 +98,21 @@ impl Link {
             self.chain.require_writable(ts)?;
         }
         Ok(draft.assemble(self.charter(), self.member, ts, entropy)?)
+    }
+
+    /// The error for a `draft` that breaks rule 1 at `ts`. Its reads were chosen a moment earlier, and a rule on `now` may
+    /// consult other records since. It then runs again.
+    pub fn denial_of(&self, draft: &Draft, ts: Timestamp, violation: Violation) -> Error {
+        let charter = self.charter().at(ts);
+        let could_be_read = |key: &Key| {
+            let may =
+                |it: Location| !it.is_derived() && it.may_look_up(charter.member(self.member));
+            charter.locate(key).is_ok_and(may)
+        };
+        let is_outdated = violation == Violation::Unquoted
+            && charter.uses_now()
+            && draft.unread(charter, self.member, ts).iter().any(could_be_read);
+        if is_outdated { Error::Conflict } else { violation.into() }
     }
 
     /// Whether a transaction at `ts` may have parts that can be shown in excerpts.

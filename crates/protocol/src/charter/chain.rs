@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::{Charter, CharterError, Levels, ReplicaTerms, Seated, Succession, Terms, Timing};
 use crate::quorum::REPLICAS;
 use crate::{
-    Amendment, ConsortiumId, Epoch, Party, Proposal, PublicKey, ReplicaId, ShardId, TableTerms,
-    Timestamp, Verifier, decode, encode, limits,
+    Amendment, ConsortiumId, Epoch, Party, Proposal, PublicKey, ReplicaId, ShardId, Timestamp,
+    Verifier, decode, encode, limits,
 };
 
 /// What a file holds after the founding terms.
@@ -257,16 +257,7 @@ impl Charter {
         )?;
         let names = |terms: &Terms| Vec::from_iter(terms.members.iter().map(|it| it.name.clone()));
         require(names(new).starts_with(&names(old)), "list every earlier member, in order")?;
-        let kept = new.tables.iter().take(old.tables.len());
-        require(
-            kept.clone().map(TableTerms::layout).eq(old.tables.iter().map(TableTerms::layout)),
-            "list every earlier table, in order, with its pattern, kind, placement and indexes, and \
-             with credit limits if and only if it had them",
-        )?;
-        require(
-            kept.zip(&old.tables).all(|(new, old)| new.keeps_fields_of(old)),
-            "keep the fields of every earlier table, and add only optional ones",
-        )?;
+        self.require_tables_kept_by(&new.tables)?;
         let regions =
             |terms: &Terms| Vec::from_iter(terms.shards.iter().map(|it| it.region.clone()));
         require(regions(new).starts_with(&regions(old)), "keep the shards and their regions")?;

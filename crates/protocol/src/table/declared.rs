@@ -53,6 +53,8 @@ pub(super) struct Declared {
     transfer: Option<Transfer>,
     pub indexes: Vec<Index>,
     pub credit: Option<Credit>,
+    compares_bodies: bool,
+    uses_now: bool,
 }
 
 impl Declared {
@@ -69,11 +71,12 @@ impl Declared {
         table: &Table,
         tables: &[Table],
         members: &[MemberTerms],
+        level: Level,
     ) -> Result<Declared, Mistake> {
         require_fitting_clauses(terms)?;
         let (consulted, consults) =
-            consults(terms, Names { table, consulted: &[], members }, tables)?;
-        let names = Names { table, consulted: &consulted, members };
+            consults(terms, Names { table, consulted: &[], members, level }, tables)?;
+        let names = Names { table, consulted: &consulted, members, level };
 
         let mut rules = Vec::new();
         for (field, changes) in &terms.changes {
@@ -102,7 +105,12 @@ impl Declared {
             let rows = tables.iter().find(|rows| rows.name == format!("{}.{name}", table.name));
             Index::new(rows.expect("each index has its table"), table)
         };
+        let uses = |term: fn(&Expression) -> bool| {
+            rules.iter().chain(&deletion).any(|rule| rule.condition.any(&term))
+        };
         Ok(Declared {
+            compares_bodies: uses(Expression::is_body),
+            uses_now: uses(Expression::is_now),
             consults,
             consulted: consulted.iter().map(|(name, _)| name.to_string()).collect(),
             rules,
@@ -224,7 +232,10 @@ fn deletion_condition(
 ) -> Result<Expression, String> {
     let condition = names.condition(text)?;
     if condition.uses_new_record(consults) {
-        return Err("a deletion has no fields: use those of `old`, in consulted keys too".into());
+        return Err(
+            "a deletion has no fields or body: use the fields of `old`, in consulted keys too"
+                .into(),
+        );
     }
     Ok(condition)
 }
@@ -256,6 +267,11 @@ impl Charter {
             let mut rules = table.declared.rules.iter().chain(&table.declared.deletion);
             Some((table.name.as_str(), rules.find(|rule| rule.id == id)?.name.as_str()))
         })
+    }
+
+    /// Whether any rule of this version depends on a transaction's timestamp.
+    pub fn uses_now(&self) -> bool {
+        self.tables().iter().any(|table| table.declared.uses_now)
     }
 }
 
@@ -297,7 +313,9 @@ impl Writer<'_> {
         let subject = Subject {
             charter: self.charter,
             author: self.author,
+            ts: self.ts,
             key,
+            write,
             segments: &location.segments,
             new: match new.filter(|_| !fields.is_empty()) {
                 Some(new) => new.as_declared(fields).ok_or(Violation::Fields)?,
@@ -412,6 +430,16 @@ impl Location<'_> {
 
     pub(crate) fn has_fields(&self) -> bool {
         !self.table.fields.is_empty()
+    }
+
+    /// Whether its rules ask if a write keeps the body. The line of fields is then not all that they need of a record.
+    pub fn compares_bodies(&self) -> bool {
+        self.table.declared.compares_bodies
+    }
+
+    /// Whether its rules depend on a transaction's timestamp.
+    pub fn uses_now(&self) -> bool {
+        self.table.declared.uses_now
     }
 
     /// Whether any write here is subject to more than the grants.

@@ -10,9 +10,10 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
+use super::body::digests_of;
 use super::fields::{self, Fields, Texts};
 use super::{Segments, Steps};
-use crate::{Charter, Key, MemberTerms, Timestamp, Violation, limits};
+use crate::{Charter, Digest, Key, MemberTerms, Timestamp, Violation, Write, limits};
 
 /// For so few codes it is cheaper to search a list of prices for each than to sort it.
 const FEW_CODES: usize = 8;
@@ -27,6 +28,10 @@ pub(crate) enum Expression {
     /// Of the key that is being written.
     Segment(usize),
     Author,
+    /// The transaction's timestamp, in whole seconds since 1970.
+    Now,
+    /// Whether the record that is being written has the body of the one that it replaces.
+    KeepsBody,
     /// A field of the record that is being written, by its place among those that its table declares.
     Own(usize),
     Field(Source, String),
@@ -56,6 +61,7 @@ impl Expression {
         test(self)
             || match self {
                 Number(_) | Word(_) | Segment(_) | Author | Own(_) | Field(..) | Exists(_) => false,
+                Now | KeepsBody => false,
                 IsMember(inner, _)
                 | IsRunningOff(inner)
                 | Not(inner)
@@ -68,10 +74,19 @@ impl Expression {
             }
     }
 
+    pub fn is_now(&self) -> bool {
+        matches!(self, Expression::Now)
+    }
+
+    pub fn is_body(&self) -> bool {
+        matches!(self, Expression::KeepsBody)
+    }
+
     /// The record that it looks at, unless that is the one being written.
     pub fn source(&self) -> Option<Source> {
         match self {
             Expression::Field(source, _) | Expression::Exists(source) => Some(*source),
+            Expression::KeepsBody => Some(Source::Old),
             _ => None,
         }
     }
@@ -82,7 +97,7 @@ impl Expression {
             Some(Source::Consulted(number)) => {
                 consults[number].segments.iter().any(|it| it.uses_new_record(consults))
             }
-            _ => matches!(part, Expression::Own(_)),
+            _ => matches!(part, Expression::Own(_) | Expression::KeepsBody),
         })
     }
 }
@@ -186,13 +201,18 @@ pub(crate) trait Records {
 
     /// As the transaction leaves it.
     fn after(&self, key: &str) -> Result<Option<Fields<'_>>, Violation>;
+
+    /// Whether the whole value of a record that the transaction found has this `digest`.
+    fn had_digest(&self, key: &str, digest: Digest) -> Result<bool, Violation>;
 }
 
 /// One write, as its table's rules see it.
 pub(crate) struct Subject<'a> {
     pub charter: &'a Charter,
     pub author: &'a MemberTerms,
+    pub ts: Timestamp,
     pub key: &'a Key,
+    pub write: &'a Write,
     pub segments: &'a Segments<'a>,
     /// Empty unless a record is being put.
     pub new: Texts<'a>,
@@ -255,6 +275,18 @@ impl<'a> Subject<'a> {
         }
     }
 
+    #[inline(never)]
+    fn keeps_body(&self) -> Option<bool> {
+        let (Write::Put(value), old) = (self.write, self.record(Source::Old)?) else { return None };
+        let is_all_body = self.new.iter().all(Option::is_none);
+        let body = if is_all_body { &**value } else { Fields::split(value)?.1 };
+        self.steps.hash(old.as_str().len() + body.len()).then_some(())?;
+        digests_of(old, body).try_fold(false, |is_kept, digest| {
+            let had = self.records.had_digest(self.key.as_str(), digest);
+            Some(is_kept | had.map_err(|violation| self.failure.set(violation)).ok()?)
+        })
+    }
+
     /// The key that `template` names, unless one of its segments is unknown.
     fn key(&self, template: &'a Template) -> Option<Key> {
         let mut key = Key::from(template.table.as_str());
@@ -298,6 +330,8 @@ impl<'a> Subject<'a> {
             }
             Expression::Segment(place) => Term::Text(self.segments.get(*place)),
             Expression::Author => Term::Text(&self.author.name),
+            Expression::Now => Term::Number(self.ts.since(Timestamp(0)).as_secs().into()),
+            Expression::KeepsBody => self.keeps_body().map_or(Term::Unknown, Term::Truth),
             Expression::Field(source, name) => {
                 let text = self.record(*source).and_then(|it| it.text_within(name, self.steps));
                 text.map_or(Term::Unknown, Term::Text)

@@ -9,7 +9,7 @@ use crate::limits;
 
 /// The first line of a record, in a table that declares fields: `stage=paid amount=1200`.
 ///
-/// Whatever follows that line is the record's body, which no rule sees. It is text so that anyone
+/// Whatever follows that line is the record's body, which no rule reads. It is text so that anyone
 /// can write a record, in any language, and read it in a receipt.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Fields<'a>(pub(crate) &'a str);

@@ -3,8 +3,9 @@
 //! They do not make a charter invalid, since charters that were signed with them must still be read.
 
 use super::expression::{Expression, Source};
+use super::fields::FieldType::OneOf;
 use super::mistake::at;
-use super::{Grant, Kind, Mistake, Origin, Table, TableTerms};
+use super::{Grant, Kind, Mistake, Table, TableTerms};
 use crate::{Charter, CharterError, LOADER, Terms, limits};
 
 /// A table's pattern, the clause's own text, and why it has no effect.
@@ -19,6 +20,7 @@ impl Terms {
         excused.extend(earlier.into_iter().flat_map(multiplied_limits));
         let mut found = idle_clauses(&charter);
         found.extend(multiplied_limits(&charter).filter(|_| !is_reload(self)));
+        found.extend(earlier.into_iter().flat_map(|it| unreachable_choices(&charter, it)));
         if let Some((table, _, why)) = found.into_iter().find(|it| !excused.contains(it)) {
             return Err(CharterError::Table(table.into(), why));
         }
@@ -44,23 +46,38 @@ fn is_reload(terms: &Terms) -> bool {
     terms.loading || !terms.tables.is_empty() && terms.tables.iter().all(is_loaded)
 }
 
-fn listed(charter: &Charter) -> impl Iterator<Item = (&TableTerms, &Table)> {
-    let tables = charter.tables().iter().filter(|table| table.origin == Origin::Listed);
-    charter.terms().tables.iter().zip(tables.skip(1))
+/// A choice that an amendment appends to a field with `changes`, and that none of them leads to.
+fn unreachable_choices<'a>(charter: &'a Charter, earlier: &Charter) -> Vec<Idle<'a>> {
+    let mut found = Vec::new();
+    for ((terms, table), (_, old)) in charter.listed_tables().zip(earlier.listed_tables()) {
+        for (name, changes) in &terms.changes {
+            let leads_to = |choice: &str| {
+                changes.iter().filter_map(|it| it.split_once("->")).any(|it| it.1.trim() == choice)
+            };
+            let [old, new] = [old, table].map(|it| it.field(name).map(|field| &field.of));
+            let (Some(OneOf(old)), Some(OneOf(new))) = (old, new) else { continue };
+            for choice in new.iter().skip(old.len()).filter(|it| !leads_to(it)) {
+                let why = format!("'{choice}' has no effect, since none of `changes` leads to it");
+                found.push((terms.pattern.as_str(), choice.clone(), at(&["fields", name])(why)));
+            }
+        }
+    }
+    found
 }
 
 /// A credit limit binds each key, so it does not bind an owner who can have several. Only a limit of 0 still does.
 fn multiplied_limits(charter: &Charter) -> impl Iterator<Item = Idle<'_>> {
     let why = "an owner can have several keys in this table, and could overdraw each by the whole limit. The pattern \
                of a table with credit must have only the owner's segment";
-    listed(charter)
+    charter
+        .listed_tables()
         .filter(|(terms, table)| table.names.len() > 1 && terms.credit.values().any(|it| *it > 0))
         .map(move |(terms, _)| (terms.pattern.as_str(), String::new(), at(&["credit"])(why)))
 }
 
 fn idle_clauses(charter: &Charter) -> Vec<Idle<'_>> {
     let mut found = Vec::new();
-    for (terms, table) in listed(charter) {
+    for (terms, table) in charter.listed_tables() {
         let mut note = |clause: &[&str], text: &str, why: &str| {
             let mistake =
                 at(clause)(format!("{} has no effect, since {why}", name_of(clause, text)));

@@ -5,11 +5,12 @@
 //! either    = both { "or" both }
 //! both      = test { "and" test }
 //! test      = "not" test | "exists" ( RECORD | [ RECORD "." ] FIELD )
+//!           | "body" ( "=" | "!=" ) "old" "." "body"
 //!           | value [ COMPARISON value | "is" ROLE | "is" "running" "off" ]
 //! value     = sum [ "otherwise" sum ]
 //! sum       = product { ( "+" | "-" ) product }
 //! product   = atom { ( "*" | "/" ) atom }
-//! atom      = NUMBER | 'WORD' | {SEGMENT} | "author" | [ RECORD "." ] FIELD [ "[" value "]" ]
+//! atom      = NUMBER | 'WORD' | {SEGMENT} | "author" | "now" | [ RECORD "." ] FIELD [ "[" value "]" ]
 //!           | ( "min" | "max" ) "(" value "," value ")" | "(" condition ")"
 //!           | "sum" "(" value ")" | "each" "(" condition ")"
 //! ```
@@ -21,7 +22,7 @@ use std::cmp::Ordering;
 use super::expression::{Expression, Operator, Source, Template};
 use super::fields::{self, Field, FieldType};
 use super::{Table, braced};
-use crate::{MemberTerms, limits};
+use crate::{Level, MemberTerms, limits};
 
 /// These cannot name a field or a consulted record.
 pub(super) const RESERVED: [&str; 16] = [
@@ -43,11 +44,16 @@ pub(super) const RESERVED: [&str; 16] = [
     "time",
 ];
 
+/// These came with level 3, when a field could have either name already. In its table, the word means that field.
+pub(super) const NOW: &str = "now";
+pub(super) const BODY: &str = "body";
+
 /// What the names in one table's rules stand for.
 pub(super) struct Names<'a> {
     pub table: &'a Table,
     pub consulted: &'a [(&'a str, &'a Table)],
     pub members: &'a [MemberTerms],
+    pub level: Level,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -114,7 +120,7 @@ impl Names<'_> {
     }
 
     pub fn number(&self, text: &str) -> Result<Expression, String> {
-        self.parse(text)?.expect(&NUMBER)
+        self.parse_value(text)?.expect(&NUMBER)
     }
 
     /// A key of `of`. Each of its segments is plain text, or a segment or a field in braces.
@@ -123,7 +129,7 @@ impl Names<'_> {
             None if crate::charter::is_name(text) => Ok(Expression::Word(text.into())),
             None => Err(format!("`{text}` is neither a plain word nor a name in braces")),
             Some(name) if self.table.names.iter().any(|it| it == name) => Ok(self.parse(text)?.0),
-            Some(name) => match self.parse(name)? {
+            Some(name) => match self.parse_value(name)? {
                 Typed(number, NUMBER) => Ok(number),
                 word => word.expect(&WORD),
             },
@@ -133,6 +139,21 @@ impl Names<'_> {
             return Err(format!("a key of {} has {} segments", of.name, of.names.len()));
         }
         Ok(Template { table: of.name.clone(), segments })
+    }
+
+    /// Part of a key, or an amount. Its author must know it before its transaction has a timestamp.
+    fn parse_value(&self, text: &str) -> Parsed {
+        let value = self.parse(text)?;
+        let is_timed = value.0.any(&Expression::is_now);
+        if is_timed { Err("only a condition can use `now`".into()) } else { Ok(value) }
+    }
+
+    /// Whether [`NOW`] or [`BODY`] has its own meaning here.
+    fn has_keyword(&self, word: &str) -> Result<bool, String> {
+        match self.table.field(word) {
+            None if self.level < Level::THIRD => Err(format!("`{word}` needs {}", Level::THIRD)),
+            field => Ok(field.is_none()),
+        }
     }
 
     fn parse(&self, text: &str) -> Parsed {
@@ -235,6 +256,17 @@ impl<'a> Parser<'a> {
         if self.take("exists") {
             return truth(self.existence()?);
         }
+        if let [BODY, sign @ ("=" | "!="), "old", ".", BODY, rest @ ..]
+        | ["old", ".", BODY, sign @ ("=" | "!="), BODY, rest @ ..] = self.tokens
+            && self.names.has_keyword(BODY)?
+        {
+            if self.names.table.kind.is_counter() {
+                return Err("a counter has no body".into());
+            }
+            self.tokens = rest;
+            let kept = Expression::KeepsBody;
+            return truth(if *sign == "=" { kept } else { Expression::Not(kept.into()) });
+        }
         let left = self.value()?;
         if let ["is", "running", "off", rest @ ..] = self.tokens {
             self.tokens = rest;
@@ -319,6 +351,9 @@ impl<'a> Parser<'a> {
         }
         match token {
             "author" => Ok(Typed(Expression::Author, WORD)),
+            NOW if self.tokens.first() != Some(&".") && self.names.has_keyword(NOW)? => {
+                Ok(Typed(Expression::Now, NUMBER))
+            }
             "min" => self.pair(|a, b| Some(a.min(b))),
             "max" => self.pair(|a, b| Some(a.max(b))),
             "sum" => self.over_lists(Expression::Sum, NUMBER),
@@ -357,7 +392,9 @@ impl<'a> Parser<'a> {
             false => ((None, self.names.table), first),
         };
         let place = table.fields.iter().position(|declared| declared.name == name);
-        let place = place.ok_or(format!("{} has no field `{name}`", table.name))?;
+        let hint =
+            if name == BODY { ". A rule can only ask whether `body = old.body`" } else { "" };
+        let place = place.ok_or(format!("{} has no field `{name}`{hint}", table.name))?;
         let field = source.map_or(Expression::Own(place), |it| Expression::Field(it, name.into()));
         Ok((field, &table.fields[place]))
     }

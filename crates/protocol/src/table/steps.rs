@@ -11,6 +11,9 @@ const SEARCHED_BYTES: usize = 16;
 /// What it takes to parse an entry of a list, and to sort it among the others.
 const ENTRY_STEPS: usize = 6;
 
+/// What it takes to hash nothing, twice over, and to compare the digests.
+const DIGEST_STEPS: usize = 100;
+
 /// The work that the rules of one part may take. A step is about one operation on one term.
 pub struct Steps {
     taken: Cell<usize>,
@@ -46,6 +49,10 @@ impl Steps {
 
     pub(crate) fn search(&self, text: &str) -> bool {
         self.take(1 + text.len() / SEARCHED_BYTES)
+    }
+
+    pub(crate) fn hash(&self, bytes: usize) -> bool {
+        self.take(DIGEST_STEPS + bytes / SEARCHED_BYTES)
     }
 
     /// For going through all the fields of a line, and all the entries of their lists.

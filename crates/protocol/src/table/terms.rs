@@ -6,7 +6,6 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::fields::Field;
 use super::{IDEMPOTENCY_TABLE, Kind};
 use crate::CharterError;
 use crate::encoding::{at_most, count_up_to, map_of_at_most};
@@ -150,21 +149,6 @@ impl TableTerms {
 
     pub fn created_by(self, grants: &[&str]) -> TableTerms {
         TableTerms { create: strings(grants), ..self }
-    }
-
-    /// What no later charter may change, because the records that are there depend on it.
-    pub(crate) fn layout(&self) -> impl PartialEq {
-        let placement = (&self.region, &self.group, self.everywhere);
-        (&self.pattern, self.kind, placement, &self.indexes, self.credit.is_empty())
-    }
-
-    /// Whether every record of the `earlier` table still has the declared fields.
-    pub(crate) fn keeps_fields_of(&self, earlier: &TableTerms) -> bool {
-        let is_kept = |(name, of)| self.fields.get(name) == Some(of);
-        earlier.fields.iter().all(is_kept)
-            && self.fields.iter().all(|(name, of)| {
-                earlier.fields.contains_key(name) || Field::if_optional(of).is_some()
-            })
     }
 
     pub(crate) fn idempotency() -> TableTerms {

@@ -5,6 +5,7 @@ mod batches;
 mod births;
 mod building;
 mod chain;
+mod changing;
 mod charter;
 mod declared;
 mod evidence;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::{
-    Charter, Draft, Entry, Epoch, Item, Key, MemberId, Stamp, TableTerms, Terms, Violation, Write,
-    decode, encode,
+    Charter, Draft, Entry, Epoch, Item, Key, MemberId, Stamp, TableTerms, Terms, Value, Violation,
+    Write, decode, encode,
 };
 use ledgerline_samples::{TS, next_terms, terms};
 
@@ -163,7 +163,10 @@ fn a_record_from_before_its_table_had_fields_is_all_body_and_a_later_one_cannot_
 
         let mut items = built.parts.iter().flat_map(|(_, part)| &part.items);
         let item = items.find(|item| item.key.as_str() == "blob/1").unwrap();
-        assert!(item.quote.is_some() && !item.misquotes(value));
-        assert!(is_first || Item { quote: Some("".into()), ..item.clone() }.misquotes(value));
+        let digest = || Value::digest_of(value);
+        assert!(item.quote.is_some() && !item.misquotes(value, digest));
+        assert!(
+            is_first || Item { quote: Some("".into()), ..item.clone() }.misquotes(value, digest)
+        );
     }
 }

@@ -530,17 +530,18 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     pub fn version(&self, key: &Key) -> Version {
-        self.compare(key, |_| false).0
+        self.compare(key, None).0
     }
 
     /// The version of a claim's key, and whether the claim misquotes it.
     pub fn version_for(&self, claim: Claim) -> (Version, bool) {
-        self.compare(claim.key, |beginning| claim.misquotes(beginning))
+        self.compare(claim.key, Some(claim))
     }
 
-    /// A key's version, and whether it holds a record whose fields `differ`. Nearly always the store has
+    /// A key's version, and whether it holds a record that `claim` misquotes. Nearly always the store has
     /// the newest write, and then its outline is looked at where it lies.
-    fn compare(&self, key: &Key, differ: impl Fn(&[u8]) -> bool) -> (Version, bool) {
+    fn compare(&self, key: &Key, claim: Option<Claim>) -> (Version, bool) {
+        let differ = |value: &_| claim.is_some_and(|it| it.misquotes(value));
         let judge = |stored: Stored| {
             (stored.version(), matches!(&stored, Stored::Record { value, .. } if differ(value)))
         };
@@ -551,7 +552,10 @@ impl<S: Store + ?Sized> Ledger<S> {
             self.with_row(key, Need::Outline, |row| match RecordRow::of(row) {
                 Some(record) => {
                     self.work_bytes.update(|work| work + record.length);
-                    Some((Version::Written(record.stamp), differ(record.beginning())))
+                    Some((
+                        Version::Written(record.stamp),
+                        claim.is_some_and(|it| it.misquotes_row(&record)),
+                    ))
                 }
                 None => self.parse(row).map(judge),
             })

@@ -264,6 +264,11 @@ impl<'a> RecordRow<'a> {
         self.rest.len() == self.length
     }
 
+    /// Of its value. One that is no document is short, and so is whole even in an outline.
+    pub fn digest(&self) -> Digest {
+        self.digest.unwrap_or_else(|| Value::digest_of(self.rest))
+    }
+
     /// Its value, at least as far as the end of its fields.
     pub fn beginning(&self) -> &'a [u8] {
         self.rest
@@ -537,7 +542,16 @@ mod tests {
 
     #[test]
     fn an_outline_has_the_version_and_the_fields_of_its_row_and_passes_for_no_more() {
-        let lines = [0, 1, 300, 3_000, limits::FIELD_BYTES, limits::FIELD_BYTES + 1, 40_000];
+        let lines = [
+            0,
+            1,
+            UNHASHED_BYTES,
+            300,
+            3_000,
+            limits::FIELD_BYTES,
+            limits::FIELD_BYTES + 1,
+            40_000,
+        ];
         for (line, body) in lines.into_iter().flat_map(|line| [0, 1, 5_000].map(|it| (line, it))) {
             let value = [vec![b'x'; line], vec![b'\n'; body]].concat();
             let stamp = Stamp::default().next();
@@ -547,6 +561,7 @@ mod tests {
             assert_eq!((record.stamp, record.length), (stamp, value.len()));
             assert_eq!(Fields::of(record.beginning()), Fields::of(&value));
             assert!(record.beginning().len() <= line.min(limits::FIELD_BYTES) + 1);
+            assert_eq!(record.digest(), Value::digest_of(&value));
             assert_eq!(record.is_whole(), outline == row);
         }
     }

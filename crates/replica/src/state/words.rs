@@ -15,7 +15,8 @@ use std::cell::Cell;
 
 use borsh::BorshDeserialize;
 use ledgerline_protocol::{
-    Access, Check, Epoch, Item, Key, Owned, Part, Scan, Version, Write, decode_stored, limits,
+    Access, Check, Epoch, Item, Key, Owned, Part, Scan, Value, Version, Write, decode_stored,
+    limits,
 };
 
 use super::key_table::Known;
@@ -95,8 +96,12 @@ impl Claim<'_> {
         (item.read.is_some() || item.access() == Access::Add).then(|| Claim::of(item))
     }
 
-    pub fn misquotes(&self, value: &[u8]) -> bool {
-        self.item.is_some_and(|item| item.misquotes(value))
+    pub fn misquotes(&self, value: &Value) -> bool {
+        self.item.is_some_and(|item| item.misquotes(value, || value.digest()))
+    }
+
+    pub(super) fn misquotes_row(&self, record: &RecordRow) -> bool {
+        self.item.is_some_and(|item| item.misquotes(record.beginning(), || record.digest()))
     }
 
     /// A counter's version depends on memory too, so no word is given on it.
@@ -104,7 +109,7 @@ impl Claim<'_> {
         match (self.read, row.map(RecordRow::of)) {
             (Some(Version::Absent), None) => true,
             (Some(Version::Written(stamp)), Some(Some(record))) => {
-                record.stamp == stamp && !self.misquotes(record.beginning())
+                record.stamp == stamp && !self.misquotes_row(&record)
             }
             _ => false,
         }

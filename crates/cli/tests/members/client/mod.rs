@@ -1,6 +1,7 @@
 //! The client library against real replicas.
 
 mod batches;
+mod changing;
 mod clocks;
 mod errors;
 mod following;
