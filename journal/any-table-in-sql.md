@@ -54,3 +54,18 @@ also drops the rows that the member may no longer read.
 The model test has a writer, and twin mirrors with different batches in each database, beside a liar in each founding
 shard. A seed orders a split, a new field, a narrowed and a widened grant, a restart of all replicas, a crash of
 PostgreSQL and kills of the mirrors. In seeds 1 to 5, all 559 samples that said `complete` agreed with the model.
+
+## Figures
+
+`mirror --once` on records of about 95 bytes, in two shards. The 12 replicas, PostgreSQL and the mirror shared four
+cores of a busy machine, and the commands' crates were not optimised. Each time includes about 3 s of waiting for a
+seal: a run with nothing to do took 3.5 s. After the last row, the count and the sum were right in both databases.
+
+| | runs | SQLite | PostgreSQL |
+|---|---|---|---|
+| Fill 1,000 records | 3 | 2.9 to 3.6 s | 3.0 s |
+| Fill 500,000 | 3 | 8.9 to 10.1 s | 10.1 to 11.9 s |
+| Catch up with 50,000 that were replaced | 1 | 8.4 s | 6.2 s |
+
+So a fill takes 55,000 to 85,000 records a second, and catching up 9,000 to 16,000, since each put needs a read of its
+own. A table that changes faster than that leaves its mirror behind. To read many keys in one request is the next step.
