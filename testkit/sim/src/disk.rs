@@ -38,6 +38,8 @@ pub struct Hardware {
     pub reading: Duration,
     /// What every replica hands to readers. Otherwise that goes by its seat.
     pub spare: Option<Spare>,
+    /// Whether half of all processes find their keys by digests of 8 bits. That is too slow for very many keys.
+    pub has_collisions: bool,
     /// What the stopwatch says that each message, vote and check takes.
     pub job: Duration,
     /// Whether simulated time passes for that, and for each vote and ack that is heard. A tick then sends nothing
@@ -58,6 +60,7 @@ impl Default for Hardware {
             sealing: Duration::ZERO,
             reading: Duration::ZERO,
             spare: None,
+            has_collisions: false,
             job: Duration::ZERO,
             charges_for_work: false,
             slowness: [1; REPLICAS],

@@ -109,6 +109,7 @@ pub struct Node {
     pub mac_keys: Arc<MacKeys>,
     signer: Signer,
     job: Duration,
+    has_collisions: bool,
     /// How many of its processes have failed since a tick last worked.
     failures: u32,
     /// The events of its earlier processes.
@@ -136,6 +137,7 @@ impl Node {
             signer: Signer::new(charter.consortium(), id, &key),
             mac_keys: Arc::new(MacKeys::new(charter.clone(), id, &key)),
             job: hardware.job * hardware.slowness[id.seat.index()],
+            has_collisions: hardware.has_collisions,
             failures: 0,
             past_events: BTreeMap::new(),
         }
@@ -168,7 +170,7 @@ impl Node {
         recovery.keeps_damaged_files();
         // No simulation is large enough to spill for want of memory.
         recovery.spill_eagerly();
-        recovery.cross_check_votes(seed.is_multiple_of(2));
+        recovery.cross_check_votes(self.has_collisions && seed.is_multiple_of(2));
         let readings = Arc::new(AtomicU32::new(0));
         let (job, counter) = (self.job, readings.clone());
         recovery.time_with(Box::new(move || job * counter.fetch_add(1, Relaxed)));

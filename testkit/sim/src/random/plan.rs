@@ -174,6 +174,7 @@ fn hardware(dice: &mut Dice, seed: u64) -> Hardware {
         sealing: ms([0, 1, 10, 60, 300][(seed % 5) as usize]),
         reading: ms([0, 1, 10][(seed % 3) as usize]),
         spare: None,
+        has_collisions: true,
     }
 }
 
