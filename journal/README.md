@@ -42,6 +42,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Changing the charter](changing-the-charter.md)
 - [Freezing a stolen key](freezing.md)
 - [Tables that can change](tables-that-change.md)
+- [Voting members](voting-members.md)
 - [Transactions that no one may decide](stranded-transactions.md). *Gone:* deciding with five, and the waiver ([bug 37](bugs/37-ties.md))
 - [A commit on five votes, and deciding with four replicas](four-replicas.md). *Gone:* the commit on five votes, ties and the waiver ([bug 37](bugs/37-ties.md))
 - [A second fault that lasts, and the replica that comes back](coming-back.md). *Gone:* ties, and the planned stop ([bug 37](bugs/37-ties.md))

@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use ledgerline_adversary::LiarKind;
 use ledgerline_cluster::{Cluster, ClusterError, Plan, Topology};
 use ledgerline_commands::charter::with_line;
+use ledgerline_commands::rehearsal::{amend_tables, check_tables};
 use ledgerline_gateway::Token;
 use ledgerline_harbor_commands::exchange::Exchange;
 use ledgerline_protocol::{MemberId, TableTerms};
@@ -36,7 +37,8 @@ pub struct Arguments {
     #[arg(long, value_name = "KIND", conflicts_with = "topology")]
     liars: Option<LiarKind>,
 
-    /// In a new cluster, have the `[[tables]]` of this file in place of Harbor's. See docs/build/rules.md.
+    /// In a new cluster, have the `[[tables]]` of this file in place of Harbor's. An existing cluster is amended to
+    /// them, even while it runs. See docs/build/rules.md.
     #[arg(long, value_name = "FILE", conflicts_with = "topology")]
     tables: Option<PathBuf>,
 
@@ -66,7 +68,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return prepare_hosts(&arguments.dir, &topology);
     }
     let began = Instant::now();
-    let mut cluster = create_or_open(&arguments)?;
+    let tables = arguments.tables.as_deref().map(read_tables).transpose()?;
+    let mut cluster = create_or_open(&arguments, tables.clone())?;
+    let change = tables.as_deref().zip(arguments.tables.as_deref());
+    let change = change.filter(|(tables, _)| *tables != cluster.charter().terms().tables);
+    if let Some(change) = change {
+        check_tables(cluster.charter(), change)?;
+        if cluster.is_running() {
+            return amend(&mut cluster, change);
+        }
+    }
     cluster.start(std::env::current_exe()?)?;
     let charter = cluster.charter();
     println!(
@@ -78,10 +89,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         cluster.dir().display(),
     );
     playground::wait_ready(&cluster)?;
+    change.into_iter().try_for_each(|change| amend(&mut cluster, change))?;
 
     playground::runtime()?.block_on(watch_until_stopped(&mut cluster, arguments.listen, began))?;
     drop(cluster);
     println!("Stopped. The data is kept for the next start.");
+    Ok(())
+}
+
+fn amend(cluster: &mut Cluster, tables: (&[TableTerms], &Path)) -> anyhow::Result<()> {
+    let charter = (cluster.charter().clone(), &*cluster.charter_path());
+    let chain = amend_tables(charter, tables, |member| cluster.member_key(member))?;
+    cluster.follow(chain);
     Ok(())
 }
 
@@ -104,9 +123,8 @@ fn read_tables(path: &Path) -> anyhow::Result<Vec<TableTerms>> {
     read().with_context(|| path.display().to_string())
 }
 
-fn create_or_open(arguments: &Arguments) -> anyhow::Result<Cluster> {
+fn create_or_open(arguments: &Arguments, file: Option<Vec<TableTerms>>) -> anyhow::Result<Cluster> {
     let Arguments { shards, members, liars, tables, roles, dir, .. } = arguments;
-    let file = tables.as_deref().map(read_tables).transpose()?;
     if !Cluster::exists(dir) {
         let mut plan =
             Plan::new(shards.unwrap_or(DEFAULT_SHARDS), members.unwrap_or(DEFAULT_MEMBERS))
@@ -125,11 +143,6 @@ fn create_or_open(arguments: &Arguments) -> anyhow::Result<Cluster> {
     ensure!(liars.is_none(), "--liars is for a new cluster, and {} has one", dir.display());
     let cluster = Cluster::open(dir)?;
     let terms = cluster.charter().terms();
-    ensure!(
-        file.is_none_or(|file| file == terms.tables),
-        "the cluster in {} has other tables: delete it, or choose another --dir",
-        dir.display(),
-    );
     for (flag, wanted, found) in
         [("--shards", shards, terms.shards.len()), ("--members", members, terms.members.len())]
     {

@@ -2,6 +2,7 @@
 
 mod clauses;
 mod outline;
+mod outlining;
 mod quorum;
 mod safety;
 
@@ -17,6 +18,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_transport::{read_charter, read_key};
 
+pub(crate) use self::clauses::difference;
 pub use self::clauses::time;
 pub use self::safety::pending_change;
 use crate::application::Application;
@@ -31,6 +33,12 @@ const LOOKS_S: [u64; 4] = [1, 2, 4, 4];
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
+    /// Print the outline that gives the newest charter in a file, to edit and propose.
+    Outline {
+        /// The charter in force. `charter fetch` brings it up to date.
+        #[arg(long, value_name = "FILE")]
+        charter: PathBuf,
+    },
     /// Make a proposal from an outline and the members' public keys. It takes no secret.
     Propose {
         /// The whole consortium as it is to be, in TOML.
@@ -127,6 +135,11 @@ pub struct Member {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments, application: &dyn Application) -> anyhow::Result<()> {
     match arguments {
+        Arguments::Outline { charter } => {
+            let charter = read_charter(charter)?;
+            let outline = outlining::write(&charter, application)?;
+            Ok(say(format!("# {}\n{}", title(charter.terms()), outline.trim_end()))?)
+        }
         Arguments::Propose { outline, current, delay, out } => {
             propose(&outline, &current, delay, &out, application)
         }
@@ -161,11 +174,15 @@ impl Current {
             terms.require_effect(None)?;
             return Ok(Arc::new(Charter::new(terms.clone())?));
         };
-        charter.admits(terms)?;
-        safety::check_change(&charter, terms)?;
-        terms.require_effect(Some(&charter))?;
+        judge_change(&charter, terms)?;
         Ok(Arc::new(charter))
     }
+}
+
+pub(crate) fn judge_change(charter: &Charter, terms: &Terms) -> anyhow::Result<()> {
+    charter.admits(terms)?;
+    safety::check_change(charter, terms)?;
+    Ok(terms.require_effect(Some(charter))?)
 }
 
 impl Member {
@@ -184,7 +201,7 @@ impl Member {
     }
 }
 
-fn now() -> Timestamp {
+pub(crate) fn now() -> Timestamp {
     SystemTime::now().into()
 }
 
@@ -209,10 +226,7 @@ fn propose(
         let added = terms.shards.split_off(charter.shards().len().min(terms.shards.len()));
         added.into_iter().for_each(|shard| terms.add_shard(shard));
     }
-    let charter = current.judge(&terms, application).map_err(|error| match error.downcast() {
-        Ok(error) => with_line(error, outline),
-        Err(other) => other,
-    })?;
+    let charter = current.judge(&terms, application).map_err(|it| with_any_line(it, outline))?;
     write_proposal(&charter, terms, out)
 }
 
@@ -237,7 +251,7 @@ fn successor(charter: &Charter, delay: Duration) -> anyhow::Result<Terms> {
 }
 
 fn write_proposal(charter: &Charter, terms: Terms, out: &Path) -> anyhow::Result<()> {
-    safety::check(&terms)?;
+    safety::check(charter, &terms)?;
     safety::check_time(charter, &terms, now())?;
     say(title(&terms))?;
     safety::warnings(charter, &terms).try_for_each(say)?;
@@ -253,6 +267,10 @@ pub fn with_line(error: CharterError, path: &Path) -> anyhow::Error {
     }
 }
 
+pub(crate) fn with_any_line(error: anyhow::Error, path: &Path) -> anyhow::Error {
+    error.downcast().map_or_else(|other| other, |error| with_line(error, path))
+}
+
 fn diff(
     proposal: &Proposal,
     current: &Current,
@@ -261,7 +279,7 @@ fn diff(
     let charter = current.judge(&proposal.terms, application)?;
     let old = current.charter.is_some().then(|| charter.terms());
     say(title(&proposal.terms))?;
-    clauses::difference(old, &proposal.terms).into_iter().try_for_each(say)?;
+    difference(old, &proposal.terms).into_iter().try_for_each(say)?;
     safety::warnings(&charter, &proposal.terms).try_for_each(say)?;
     if let Err(too_late) = safety::check_time(&charter, &proposal.terms, now()) {
         say(format!("Warning: {too_late}."))?;
@@ -284,16 +302,17 @@ async fn sign(
     let is_as_read = as_read.eq_ignore_ascii_case(&proposal.terms.digest().to_string());
     ensure!(is_as_read, "these are not the terms with that fingerprint. Read them with `diff`");
     let charter = current.judge(&proposal.terms, application)?;
-    safety::check(&proposal.terms)?;
+    safety::check(&charter, &proposal.terms)?;
     safety::check_time(&charter, &proposal.terms, now())?;
     let is_member = matches!(charter.party(&key.public()), Some(Party::Member(_)));
     ensure!(is_member, "the key is not that of a member who may sign this");
+    proposal.sign(&key);
+    let signed = signatures(&proposal, &charter)?;
     if quorum::is_at_stake(&charter, &proposal.terms) {
         let client = Client::connect_speaking(levels::spoken(), charter.clone(), &key).await?;
         guard_quorums(&client, &charter, &proposal.terms, &key, force).await?;
     }
-    proposal.sign(&key);
-    say(format!("{}\n{}", title(&proposal.terms), signatures(&proposal, &charter)?))?;
+    say(format!("{}\n{signed}", title(&proposal.terms)))?;
     write_file(path, proposal.to_toml())
 }
 
@@ -352,7 +371,7 @@ fn explain(error: Error, obstacle: Option<Outage>) -> anyhow::Error {
         }
         (error @ Error::Denied(Violation::FrozenSigner), _) => {
             let detail = format!(
-                "{error}. Have other members sign it too. If too few are left, all of them must sign, and it must \
+                "{error}. Have other members sign it too. If too few voters are left, all of them must sign, and it must \
                  replace the frozen keys that make up the threshold"
             );
             Failure::new(Exit::Denied, detail).into()
@@ -368,7 +387,7 @@ fn explain(error: Error, obstacle: Option<Outage>) -> anyhow::Error {
 
 /// When it is too late to submit a change, an earlier attempt may still be undecided. No replica that
 /// voted for that seals the change's first epoch without knowing, so the denial waits for those seals.
-async fn amend(
+pub(crate) async fn amend(
     client: &Client,
     proposal: &Proposal,
     patience: Duration,
@@ -412,7 +431,7 @@ async fn guard_quorums(
 }
 
 /// Members read the fingerprint to each other, to be sure that they have the same terms.
-fn title(terms: &Terms) -> String {
+pub(crate) fn title(terms: &Terms) -> String {
     let begins = time(terms.begins().max(terms.founded));
     format!(
         "Version {}, in force from {begins}, has the fingerprint {}.",

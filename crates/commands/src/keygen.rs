@@ -46,7 +46,7 @@ pub fn run(Arguments { file, child_of, revocation_of }: Arguments) -> anyhow::Re
     write_key(&file, &key).and_then(|()| sync_file(&file)).with_context(|| cannot_make(&file))?;
     let [signing, exchange] = [key.public().0, key.exchange_key().0].map(hex::encode);
     let may_be_a_members = child_of.is_none();
-    fs::write(&public_file, format!("{PUBLIC_PREFIX}{signing} {exchange}\n"))
+    fs::write(&public_file, public_text(key.public(), Some(key.exchange_key())) + "\n")
         .with_context(|| cannot_make(&public_file))
         .and_then(
             |()| if may_be_a_members { make_revocation(&revocation_file, &key) } else { Ok(()) },
@@ -83,10 +83,23 @@ fn for_the_safe(file: &Path) -> String {
 pub fn read_public_keys(path: &Path) -> anyhow::Result<(PublicKey, ExchangeKey)> {
     let text = ledgerline_input::read_text(path)
         .with_context(|| format!("cannot read {}", path.display()))?;
-    let parse = || {
-        let (signing, exchange) = text.trim().strip_prefix(PUBLIC_PREFIX)?.split_once(' ')?;
-        let [signing, exchange] = [signing, exchange].map(hex::FromHex::from_hex);
-        Some((PublicKey(signing.ok()?), ExchangeKey(exchange.ok()?)))
-    };
-    parse().with_context(|| format!("{} is not the public half of a key", path.display()))
+    let keys = parse_public_keys(&text).and_then(|(key, exchange)| Some((key, exchange?)));
+    keys.with_context(|| format!("{} is not the public half of a key", path.display()))
+}
+
+/// The text of a key's public half.
+pub(crate) fn public_text(key: PublicKey, exchange: Option<ExchangeKey>) -> String {
+    let exchange = exchange.map(|it| format!(" {}", hex::encode(it.0))).unwrap_or_default();
+    format!("{PUBLIC_PREFIX}{}{exchange}", hex::encode(key.0))
+}
+
+pub(crate) fn is_public_text(text: &str) -> bool {
+    text.starts_with(PUBLIC_PREFIX)
+}
+
+pub(crate) fn parse_public_keys(text: &str) -> Option<(PublicKey, Option<ExchangeKey>)> {
+    let mut words = text.trim().strip_prefix(PUBLIC_PREFIX)?.splitn(2, ' ');
+    let key = hex::FromHex::from_hex(words.next()?).ok()?;
+    let exchange = words.next().map(hex::FromHex::from_hex).transpose().ok()?;
+    Some((PublicKey(key), exchange.map(ExchangeKey)))
 }

@@ -15,5 +15,6 @@ pub mod levels;
 pub mod loading;
 pub mod output;
 pub mod patience;
+pub mod rehearsal;
 pub mod shell;
 pub mod verify;

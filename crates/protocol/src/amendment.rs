@@ -70,13 +70,19 @@ impl Proposal {
         self.signatures.push(endorsement);
     }
 
-    /// Who has signed. It fails at the first signature that is bad, repeated, or not a member's.
+    /// Who has signed. It fails at the first signature that is bad, repeated, or not a member's. All members
+    /// sign the founding terms, and only voters a change.
     pub fn signers(&self, charter: &Charter) -> Result<Vec<MemberId>, CharterError> {
         // Signatures are verified one at a time, which needs no secret.
         let (message, mut scheme) = (self.message(), Ed25519::new([0; 32]));
         let mut signers = Vec::new();
         for &Endorsement { key, signature } in &self.signatures {
             match charter.party(&key) {
+                Some(Party::Member(member))
+                    if self.terms.succeeds.is_some() && !charter.is_voter(member) =>
+                {
+                    return Err(CharterError::NotAVoter(charter.member(member).name.clone()));
+                }
                 Some(Party::Member(member))
                     if !signers.contains(&member)
                         && scheme.all_valid(&[SignedMessage { key, message, signature }]) =>
@@ -89,7 +95,7 @@ impl Proposal {
         Ok(signers)
     }
 
-    /// Checks that it may succeed `charter`, and that enough of that charter's members say so.
+    /// Checks that it may succeed `charter`, and that enough of that charter's voters say so.
     pub fn check(&self, charter: &Charter) -> Result<(), CharterError> {
         self.endorsed_successor_of(charter).map(drop)
     }
@@ -176,9 +182,9 @@ pub(crate) fn check_change(
     checked.map_err(|error| match error {
         CharterError::Superseded => Violation::Superseded,
         CharterError::Notice => Violation::Notice,
-        CharterError::Endorsement(_) | CharterError::TooFewSignatures { .. } => {
-            Violation::TooFewSignatures
-        }
+        CharterError::Endorsement(_)
+        | CharterError::NotAVoter(_)
+        | CharterError::TooFewSignatures { .. } => Violation::TooFewSignatures,
         _ => Violation::BadCharter,
     })
 }

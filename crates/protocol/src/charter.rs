@@ -8,6 +8,7 @@ mod placing;
 mod retention;
 mod splits;
 mod terms;
+mod voters;
 
 use std::sync::Arc;
 

@@ -49,6 +49,7 @@ pub fn terms() -> Terms {
         threshold: 4,
         expelled: Vec::new(),
         running_off: Vec::new(),
+        voters: Vec::new(),
         loading: false,
         level: Default::default(),
         succeeds: None,

@@ -113,3 +113,51 @@ fn a_folder_that_is_in_use_or_of_another_size_is_refused() {
     assert_fails_with(&dev("--shards", "2"), "was made with --shards 1");
     assert_eq!(listening(&Cluster::open(&dir).unwrap()), 6);
 }
+
+#[test]
+fn a_change_of_tables_is_rehearsed_under_named_voters_and_kept_across_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let example = r#"```console
+$ cat > t.toml <<'END'
+[[tables]]
+pattern = "auth/{id}"
+kind = "record"
+group = ["id"]
+read = ["anyone"]
+write = ["anyone"]
+fields = { state = "open | shut" }
+END
+$ start() { ledgerline dev --tables t.toml --shards 1 --members 6 > $1 2>&1 & until grep -Eqs 'is ready|^error' $1; do sleep 0.2; done; }
+$ start one.log; ledgerline put auth/1 state=open --timeout 60s
+Saved as ...
+$ C="--charter cluster/charter.toml"
+$ ledgerline charter outline $C | sed 's/^threshold.*/threshold = 2\nvoters = ["m3", "m4", "m5"]/' > outline.toml
+$ ledgerline charter propose outline.toml $C --in 20s --out v2.toml | tee said
+Version 2, ...
+Warning: any 2 of the 3 voters will be able to rewrite every right, and no other member will have a say.
+$ sign() { ledgerline charter sign $1 $C --key cluster/keys/$2.key --fingerprint $(sed -n '1s/.* //p' said); }
+$ for m in m0 m1 m2 m3; do sign v2.toml $m; done | tail -n 1
+Signed by m0, m1, m2, m3: 4 of the 4 that it takes.
+$ ledgerline charter submit v2.toml $C --key cluster/keys/m0.key --timeout 60s
+Version 2, ...
+$ ledgerline status | grep takes
+Version 2 takes effect at ...
+$ while ledgerline status | grep -q takes; do sleep 0.5; done
+$ ledgerline charter propose outline.toml $C --in 1h --out v3.toml > said; sign v3.toml m0
+error: m0 is not one of the charter's voters, so its signature cannot be on a change
+$ sed 's/open | shut/shut | open/' t.toml > wrong.toml; ledgerline dev --tables wrong.toml
+error: wrong.toml:7: table auth/{id}: in fields, "state": it is `open | shut`, and an amendment can only append ...
+$ sed -i 's/shut/shut | void/' t.toml; ledgerline dev --tables t.toml
+- table auth/{id}: field "state": open | shut
++ table auth/{id}: field "state": open | shut | void
+Version 3, ...
+$ ledgerline put auth/1 state=void --timeout 60s
+Saved as ...
+$ kill $!; wait; sed -i 's/void/void | lost/' t.toml; start two.log; grep ^Version two.log
+Version 4, ...
+$ ledgerline put auth/2 state=lost --timeout 60s; ledgerline get auth/1 --timeout 60s; kill $!; wait
+Saved as ...
+state=void
+```"#;
+    check_text("a rehearsal", example, dir.path(), &[]);
+}

@@ -13,6 +13,7 @@ mod hostile_work;
 mod liars;
 mod operating;
 mod operations;
+mod outlines;
 mod packages;
 mod referees;
 mod repair;

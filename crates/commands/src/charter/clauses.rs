@@ -44,6 +44,7 @@ fn clauses(terms: &Terms) -> Vec<String> {
         splits,
         loading,
         threshold,
+        voters,
         expelled,
         running_off,
         founded,
@@ -66,6 +67,8 @@ fn clauses(terms: &Terms) -> Vec<String> {
     for MemberTerms { name, role, key } in members {
         clauses.push(format!("member {name}, {role}, with key {}", hex::encode(key.0)));
     }
+    clauses.extend(voters.is_empty().then(|| "every member votes on changes".into()));
+    clauses.extend(voters.iter().map(|name| format!("{name} is a voter")));
     clauses.extend(expelled.iter().map(|name| format!("{name} is expelled")));
     clauses.extend(running_off.iter().map(|name| format!("{name} is running off")));
     for (shard, ShardTerms { region, replicas }) in (0..=u16::MAX).map(ShardId).zip(shards) {

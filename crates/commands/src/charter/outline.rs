@@ -1,85 +1,101 @@
 //! A consortium as people write it down, with the names of files in place of keys.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use ledgerline_client::{hides_names, secrecy_tables};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Charter, CharterError, ConsortiumId, LOADER, Level, Levels, MemberTerms, ReplicaTerms, ShardId,
-    ShardTerms, Split, TableTerms, Terms, Timestamp, Timing,
+    Charter, CharterError, ConsortiumId, ExchangeKey, LOADER, Level, Levels, MemberTerms,
+    PublicKey, ReplicaTerms, ShardId, ShardTerms, Split, TableTerms, Terms, Timestamp, Timing,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::application::{Application, Choices, Tables};
-use crate::keygen::read_public_keys;
+use crate::keygen::{is_public_text, parse_public_keys, read_public_keys};
 use crate::loading::open_for_loading;
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
-struct Outline {
-    threshold: u16,
+pub struct Outline {
+    pub threshold: u16,
+    /// The members who sign amendments. Without it, all do.
+    pub voters: Option<Vec<String>>,
     /// A charter knows a region only by its shards, so a slip in one would go unseen without this.
-    regions: Vec<String>,
+    pub regions: Vec<String>,
     /// Likewise: a slip in a role would only leave a member without its rights.
-    roles: Option<Vec<String>>,
-    #[serde(default)]
-    expelled: Vec<String>,
-    #[serde(default)]
-    running_off: Vec<String>,
+    pub roles: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub expelled: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub running_off: Vec<String>,
     /// A consortium is founded at the newest, unless this says otherwise.
-    level: Option<Level>,
+    pub level: Option<Level>,
     #[serde(default)]
-    timing: Timing,
+    pub timing: Timing,
     /// Whether the application's tables come before `tables`.
-    #[serde(default, rename = "harbor")]
-    has_application: bool,
+    #[serde(default, rename = "harbor", skip_serializing_if = "std::ops::Not::not")]
+    pub has_application: bool,
     /// Whether its keys have pseudonyms in place of patients' ids. Only the founding charter can choose.
-    pseudonyms: Option<bool>,
+    pub pseudonyms: Option<bool>,
     /// Whether members whose role is `auditor` may look up its records.
-    #[serde(default)]
-    auditors: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub auditors: bool,
     /// Credit limits for the application's accounts, in cents, by role or by name. They override its own.
-    #[serde(default)]
-    credit: BTreeMap<String, u64>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub credit: BTreeMap<String, u64>,
     /// Whether the tables are [open for loading](open_for_loading), in place of their rules.
-    #[serde(default)]
-    loading: bool,
-    #[serde(default)]
-    tables: Vec<TableTerms>,
-    members: Vec<Member>,
-    shards: Vec<Shard>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub loading: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tables: Vec<TableTerms>,
+    pub members: Vec<Member>,
+    pub shards: Vec<Shard>,
 }
 
 fn is_founding(charter: &Charter, shard: u16) -> bool {
     charter.chain().all(|version| version.has_shard(ShardId(shard)))
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
-struct Member {
-    name: String,
-    role: String,
-    key: PathBuf,
+pub struct Member {
+    pub name: String,
+    pub role: String,
+    pub key: Keys,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
-struct Shard {
-    region: String,
+pub struct Shard {
+    pub region: String,
     /// The number of the shard that it is split from.
-    parent: Option<u16>,
+    pub parent: Option<u16>,
     /// It is not an array, which would silently drop a seventh.
-    replicas: Vec<Replica>,
+    pub replicas: Vec<Replica>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
-struct Replica {
-    operator: String,
-    address: String,
-    key: PathBuf,
+pub struct Replica {
+    pub operator: String,
+    pub address: String,
+    pub key: Keys,
+}
+
+/// The name of a file with the public half of a key, or that file's text.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Keys(pub String);
+
+impl Keys {
+    fn read(&self, folder: &Path) -> anyhow::Result<(PublicKey, Option<ExchangeKey>)> {
+        if is_public_text(&self.0) {
+            return parse_public_keys(&self.0)
+                .with_context(|| format!("\"{}\" is not the public half of a key", self.0));
+        }
+        read_public_keys(&folder.join(&self.0)).map(|(key, exchange)| (key, Some(exchange)))
+    }
 }
 
 /// The terms on which the outline in `path` would found a new consortium, with tables that can follow the `current` ones.
@@ -103,14 +119,17 @@ pub fn read(
 }
 
 fn check_roles(terms: &Terms, roles: &[String]) -> anyhow::Result<()> {
-    let check = |role: &str, place: String| {
+    for (role, place) in roles_named_in(terms) {
         let is_listed = roles.iter().any(|listed| listed == role);
         ensure!(is_listed, "\"{role}\", in {place}, is not one of the roles: {}", roles.join(", "));
-        Ok(())
-    };
-    for member in &terms.members {
-        check(&member.role, format!("member {}", member.name))?;
     }
+    Ok(())
+}
+
+/// Each with where it is named.
+pub fn roles_named_in(terms: &Terms) -> Vec<(&str, String)> {
+    let members = terms.members.iter();
+    let mut named = Vec::from_iter(members.map(|it| (&*it.role, format!("member {}", it.name))));
     for table in &terms.tables {
         let grants =
             [&table.read, &table.look_up, &table.write, &table.create].into_iter().flatten();
@@ -118,11 +137,10 @@ fn check_roles(terms: &Terms, roles: &[String]) -> anyhow::Result<()> {
         let granted = words.filter(|word| *word != "anyone" && !word.starts_with('{'));
         let is_member = |name: &str| terms.members.iter().any(|member| member.name == name);
         let credited = table.credit.keys().map(String::as_str).filter(|name| !is_member(name));
-        for role in granted.chain(credited) {
-            check(role, format!("table {}", table.pattern))?;
-        }
+        named
+            .extend(granted.chain(credited).map(|role| (role, format!("table {}", table.pattern))));
     }
-    Ok(())
+    named
 }
 
 impl Outline {
@@ -153,7 +171,7 @@ impl Outline {
         }
     }
 
-    fn into_terms(
+    pub fn into_terms(
         self,
         folder: &Path,
         founded: Timestamp,
@@ -161,10 +179,13 @@ impl Outline {
         application: &dyn Application,
     ) -> anyhow::Result<Terms> {
         let member = |Member { name, role, key }| {
-            anyhow::Ok(MemberTerms { name, role, key: read_public_keys(&folder.join(key))?.0 })
+            let (key, _) = Keys::read(&key, folder)?;
+            anyhow::Ok(MemberTerms { name, role, key })
         };
         let replica = |Replica { operator, address, key }| {
-            let (key, exchange_key) = read_public_keys(&folder.join(key))?;
+            let (key, exchange_key) = Keys::read(&key, folder)?;
+            let lacking = || format!("the replica at {address} has no exchange key");
+            let exchange_key = exchange_key.with_context(lacking)?;
             anyhow::Ok(ReplicaTerms { operator, key, exchange_key, address })
         };
         let shard = |(number, Shard { region, replicas, .. })| {
@@ -173,6 +194,10 @@ impl Outline {
                 |all: Vec<_>| anyhow!("shard {number} has {} replicas, not {REPLICAS}", all.len());
             anyhow::Ok(ShardTerms { region, replicas: replicas.try_into().map_err(wrong)? })
         };
+        ensure!(
+            self.voters.as_ref().is_none_or(|names| !names.is_empty()),
+            "`voters` names no one. Leave it out for every member to vote"
+        );
         let pseudonyms = self.has_pseudonyms(current)?;
         let choices = Choices {
             is_wanted: self.has_application,
@@ -204,6 +229,7 @@ impl Outline {
             consortium: ConsortiumId(rand::random()),
             version: 1,
             threshold: self.threshold,
+            voters: self.voters.unwrap_or_default(),
             expelled: self.expelled,
             running_off: if self.loading { Vec::new() } else { self.running_off },
             succeeds: None,

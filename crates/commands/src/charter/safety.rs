@@ -6,15 +6,15 @@ use std::num::NonZeroU16;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use ledgerline_protocol::{Charter, Kind, ShardId, Terms, Timestamp};
+use ledgerline_protocol::{Charter, CharterError, Kind, ShardId, Terms, Timestamp};
 
 use super::clauses::time;
 
 /// A shorter period would prune what snapshots, and the checks for lost rows, still need.
 const LEAST_RETENTION: Duration = Duration::from_secs(60);
 
-pub fn check(terms: &Terms) -> anyhow::Result<()> {
-    check_threshold(terms)?;
+pub fn check(charter: &Charter, terms: &Terms) -> anyhow::Result<()> {
+    check_threshold(charter, terms)?;
     check_addresses(terms)
 }
 
@@ -72,7 +72,14 @@ pub fn warnings(charter: &Charter, terms: &Terms) -> impl Iterator<Item = String
     let added = terms.newborn().next().map(|_| {
         "Warning: a shard can never be removed, and every later change needs it running.".into()
     });
-    raised.into_iter().chain(cut).chain(added).chain(frozen_balances(charter, terms))
+    let voters = (terms.voters != charter.terms().voters && !terms.voters.is_empty()).then(|| {
+        format!(
+            "Warning: any {} of the {} voters will be able to rewrite every right, and no other member will have a say.",
+            terms.threshold,
+            terms.voters.len()
+        )
+    });
+    raised.into_iter().chain(cut).chain(added).chain(voters).chain(frozen_balances(charter, terms))
 }
 
 /// Only its owner can read a balance or take from it, so this cannot say how much is at stake.
@@ -96,20 +103,17 @@ fn frozen_balances(charter: &Charter, terms: &Terms) -> impl Iterator<Item = Str
     })
 }
 
-/// Any minority may be dishonest, and so may any one member.
-fn check_threshold(terms: &Terms) -> anyhow::Result<()> {
-    let members = terms.members.iter().filter(|it| !terms.expelled.contains(&it.name)).count();
-    let (threshold, least) = (usize::from(terms.threshold), members / 2 + 1);
-    let advice = format!("Make it {least} to {}", members.saturating_sub(1));
-    ensure!(
-        threshold >= least,
-        "a threshold of {threshold} lets half of the {members} members, or fewer, rewrite every right. {advice}"
-    );
-    ensure!(
-        threshold < members,
-        "a threshold of {threshold} lets any one member block its own expulsion. {advice}"
-    );
-    Ok(())
+/// A charter may have been signed with a higher threshold than is now allowed. It can still be amended, urgently
+/// perhaps, so long as that leaves the threshold no easier to block.
+fn check_threshold(charter: &Charter, terms: &Terms) -> Result<(), CharterError> {
+    let earlier = charter.terms();
+    let is_no_worse = terms.succeeds.is_some()
+        && terms.threshold == earlier.threshold
+        && terms.voter_count() >= earlier.voter_count().max(usize::from(terms.threshold) + 1);
+    match terms.require_safe_threshold() {
+        Err(CharterError::HighThreshold { .. }) if is_no_worse => Ok(()),
+        verdict => verdict,
+    }
 }
 
 /// A replica that cannot be reached is its shard's one fault from the start.

@@ -42,6 +42,24 @@ pub enum CharterError {
     Level(#[from] UnknownLevel),
     #[error("the threshold must be at least 1, and no more than the members that are not expelled")]
     Threshold,
+    #[error("`voters` needs level 3")]
+    VotersTooSoon,
+    #[error("\"{0}\" is among the voters, but is not listed as a member, or has been expelled")]
+    UnknownVoter(String),
+    #[error("there must be 3 voters or more, or one alone could make a change or block it")]
+    FewVoters,
+    #[error(
+        "a threshold of {threshold} lets half of the {voters} voters, or fewer, rewrite every right. Make it {least} to \
+         {most}"
+    )]
+    LowThreshold { threshold: usize, voters: usize, least: usize, most: usize },
+    #[error(
+        "a threshold of {threshold} lets a tenth of the {voters} voters, or any one, block every change. Make it {least} \
+         to {most}"
+    )]
+    HighThreshold { threshold: usize, voters: usize, least: usize, most: usize },
+    #[error("{0} is not one of the charter's voters, so its signature cannot be on a change")]
+    NotAVoter(String),
     #[error("\"{0}\" is expelled, but is not listed as a member")]
     UnknownExpelled(String),
     #[error("\"{0}\" is running off, but is not listed as a member, or has been expelled")]
@@ -155,6 +173,7 @@ impl Charter {
         }
         terms.expelled.iter().try_for_each(|name| charter.expel(name))?;
         terms.running_off.iter().try_for_each(|name| charter.run_off(name))?;
+        charter.check_voters()?;
         if !(1..=charter.parties.len()).contains(&terms.threshold.into()) {
             return Err(CharterError::Threshold);
         }

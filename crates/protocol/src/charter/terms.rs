@@ -24,8 +24,11 @@ pub const LOADER: &str = "loader";
 pub struct Terms {
     pub consortium: ConsortiumId,
     pub version: u32,
-    /// How many members must sign the next version.
+    /// How many voters must sign the next version.
     pub threshold: u16,
+    /// Names of the members who may sign it. If there are none, all may who are not expelled. It takes level 3.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub voters: Vec<String>,
     /// Names of members whose keys no longer count. They stay listed, so that no one's number changes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub expelled: Vec<String>,
@@ -63,8 +66,14 @@ const HAS_LEVEL: u8 = 4;
 const HAS_BIRTHS: u8 = 8;
 const HAS_SPLITS: u8 = 16;
 const IS_LOADING: u8 = 32;
-const CLAUSES: u8 =
-    HAS_SUCCESSION | HAS_RUNNING_OFF | HAS_LEVEL | HAS_BIRTHS | HAS_SPLITS | IS_LOADING;
+const HAS_VOTERS: u8 = 64;
+const CLAUSES: u8 = HAS_SUCCESSION
+    | HAS_RUNNING_OFF
+    | HAS_LEVEL
+    | HAS_BIRTHS
+    | HAS_SPLITS
+    | IS_LOADING
+    | HAS_VOTERS;
 
 /// Reads a clause if it `is_present`. One that then says nothing would give the same terms two encodings.
 fn clause<T: Default + PartialEq>(
@@ -82,6 +91,7 @@ impl BorshSerialize for Terms {
             consortium,
             version,
             threshold,
+            voters,
             expelled,
             running_off,
             succeeds,
@@ -99,11 +109,13 @@ impl BorshSerialize for Terms {
         let level = Some(level).filter(|level| !level.is_first());
         let births = Some(births).filter(|births| !births.is_empty());
         let splits = Some(splits).filter(|splits| !splits.is_empty());
+        let voters = Some(voters).filter(|names| !names.is_empty());
         let present = succeeds.map_or(0, |_| HAS_SUCCESSION)
             | running_off.map_or(0, |_| HAS_RUNNING_OFF)
             | level.map_or(0, |_| HAS_LEVEL)
             | births.map_or(0, |_| HAS_BIRTHS)
             | splits.map_or(0, |_| HAS_SPLITS)
+            | voters.map_or(0, |_| HAS_VOTERS)
             | if *loading { IS_LOADING } else { 0 };
         borsh::to_writer(&mut *writer, &(consortium, version, threshold, expelled, present))?;
         succeeds.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
@@ -111,6 +123,7 @@ impl BorshSerialize for Terms {
         level.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
         births.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
         splits.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
+        voters.iter().try_for_each(|it| borsh::to_writer(&mut *writer, it))?;
         borsh::to_writer(writer, &(founded, timing, tables, shards, members))
     }
 }
@@ -130,11 +143,13 @@ impl BorshDeserialize for Terms {
         let level = clause(has(HAS_LEVEL), || Level::deserialize_reader(reader))?;
         let births = clause(has(HAS_BIRTHS), || at_most::<SHARDS, _>(reader))?;
         let splits = clause(has(HAS_SPLITS), || at_most::<SHARDS, _>(reader))?;
+        let voters = clause(has(HAS_VOTERS), || at_most::<CHARTER_ENTRIES, _>(reader))?;
         let (founded, timing) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Terms {
             consortium,
             version,
             threshold,
+            voters,
             expelled,
             running_off,
             succeeds,
@@ -175,6 +190,7 @@ impl Terms {
             consortium,
             version: 1,
             threshold: (members.len() / 2 + 1) as u16,
+            voters: Vec::new(),
             expelled: Vec::new(),
             running_off: Vec::new(),
             succeeds: None,

@@ -25,4 +25,5 @@ mod relay;
 mod rules;
 mod second_level;
 mod signatures;
+mod voters;
 mod wire;

@@ -1,6 +1,6 @@
 //! **Invariant: a replica that holds a key's revocation casts no new yes vote for that key, or for a change that
 //! needs its signature, and answers none of its reads. It never gives a revocation up.** The one exception
-//! is a change that replaces the key, and that every member who is not frozen has signed.
+//! is a change that replaces the key, and that every voter who is not frozen has signed, of whom there must be one.
 //!
 //! This is the set that it holds, and all that voting and reading ask of it. `lifecycle/freezing.rs` fills it.
 
@@ -57,7 +57,7 @@ impl<S: Store + ?Sized> Context<S> {
         }
     }
 
-    /// For a part that has passed rule 1, so that each signature on a `change` is another member's.
+    /// For a part that has passed rule 1, so that each signature on a `change` is another voter's.
     pub fn require_unfrozen_author(
         &self,
         header: &Header,
@@ -69,14 +69,16 @@ impl<S: Store + ?Sized> Context<S> {
         let Some(change) = change else { return Ok(()) };
         let charter = self.charter.at(header.ts());
         let counts = |key: &PublicKey| matches!(charter.party(key), Some(Party::Member(it)) if !self.revocations.has(it, key));
-        let (threshold, members) = (charter.terms().threshold.into(), &charter.terms().members);
+        let threshold = charter.terms().threshold.into();
         let (sound, frozen): (Vec<_>, Vec<_>) =
             change.signatures.iter().map(|it| it.key).partition(counts);
         if sound.len() >= threshold {
             return Ok(());
         }
-        // Without this, freezes that leave fewer members than the threshold could never be ended.
-        let is_unanimous = sound.len() == members.iter().filter(|it| counts(&it.key)).count();
+        // Without this, freezes that leave fewer voters than the threshold could never be ended. If they leave none,
+        // no one can tell the keys' owners from their thief.
+        let unfrozen = charter.voters().filter(|it| counts(&charter.member(*it).key)).count();
+        let is_unanimous = unfrozen > 0 && sound.len() == unfrozen;
         let is_replaced = |key: &&PublicKey| change.terms.members.iter().all(|it| it.key != **key);
         match is_unanimous && sound.len() + frozen.iter().filter(is_replaced).count() >= threshold {
             true => Ok(()),

@@ -6,6 +6,7 @@ mod rules;
 #[path = "../freezing/steps.rs"]
 #[allow(dead_code, unused_imports, reason = "the tests of freezing use the rest")]
 mod steps;
+mod voters;
 
 use std::ops::Range;
 
