@@ -94,13 +94,15 @@ impl Reading {
         let held = match entry {
             Entry::Absent => Held::Absent,
             Entry::Counter { total, .. } => Held::Counter(*total),
-            Entry::Record { value, .. } => {
-                let in_trace = crate::trace::holds_bytes(key.as_str());
-                let label = if in_trace { filler::writer_of(&key, value) } else { None };
-                Held::Record { contents: fingerprint(value), label }
-            }
+            Entry::Record { value, .. } => return Reading::of_record(key, value),
         };
         Reading { key, held }
+    }
+
+    pub fn of_record(key: Key, value: &Value) -> Reading {
+        let in_trace = crate::trace::holds_bytes(key.as_str());
+        let label = if in_trace { filler::writer_of(&key, value) } else { None };
+        Reading { key, held: Held::Record { contents: fingerprint(value), label } }
     }
 }
 
@@ -180,6 +182,8 @@ pub(crate) struct Ending {
     pub attempts: u32,
     /// Whether it is Harbor's, and uses a key that a split moves.
     pub is_moved: bool,
+    /// The size of the old document that it was to read, if any.
+    pub old_bytes: Option<u32>,
     /// What the last attempt saw. Only a trace's history needs it.
     pub reads: Vec<Reading>,
 }
@@ -199,6 +203,7 @@ impl Ending {
             shards: vec![0, 1],
             attempts: 1,
             is_moved: false,
+            old_bytes: None,
             reads: Vec::new(),
         }
     }

@@ -11,7 +11,7 @@ use ledgerline_adversary::{Misbehaviour, Raid};
 use ledgerline_history::Operation;
 use serde::{Deserialize, Serialize};
 
-use crate::harbor::{Names, Record, Task};
+use crate::harbor::{Names, OldDocument, Record, Task};
 use crate::traffic::updates_hot_record;
 
 /// A member's place in the charter.
@@ -77,6 +77,7 @@ pub(crate) struct Raiding {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Load {
     Harbor(Record),
+    Old(OldDocument),
     Trace { key: String, size: usize },
 }
 
@@ -88,6 +89,7 @@ impl Load {
     pub fn bytes(&self) -> usize {
         match self {
             Load::Harbor(record) => record.bytes(),
+            Load::Old(document) => document.bytes() as usize,
             Load::Trace { size, .. } => *size,
         }
     }
@@ -108,6 +110,8 @@ pub(crate) enum Work {
     Trace(Vec<Vec<Operation>>),
     /// Get in the way of whoever else uses this key, as far as the rules allow.
     Contend(String),
+    /// Move one unit between two counters, after reading this document if there is one.
+    Light(Option<OldDocument>),
 }
 
 impl Arrival {
@@ -117,7 +121,7 @@ impl Arrival {
         match &self.work {
             Work::Harbor(task) => task.claim.plan.patient.into(),
             Work::Trace(steps) if updates_hot_record(steps) => 0,
-            Work::Trace(_) | Work::Contend(_) => self.id,
+            Work::Trace(_) | Work::Contend(_) | Work::Light(_) => self.id,
         }
     }
 }

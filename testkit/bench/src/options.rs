@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 use std::str::FromStr;
 
+use anyhow::ensure;
 use ledgerline_adversary::{LiarKind, UnknownName};
 use ledgerline_protocol::Timestamp;
 
 use crate::faults::FaultKind;
-use crate::harbor::Attack;
+use crate::harbor::{Archive, Attack};
 use crate::pulse::Pulse;
 use crate::slice::Slice;
 use crate::traffic::Traffic;
@@ -63,6 +64,25 @@ pub struct Options {
     #[arg(long, default_value_t = 0, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(..=50_000_000))]
     pub backlog: u32,
+
+    /// Old documents, of 1 and 10 KB by turns. They are loaded first, and stay for later runs.
+    #[arg(long, default_value_t = 0, value_name = "N", conflicts_with_all = ["trace", "traffic"])]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=50_000_000))]
+    pub old_documents: u32,
+
+    /// How many of those an earlier run has loaded into this cluster.
+    #[arg(long, default_value_t = 0, value_name = "N", requires_all = ["cluster", "old_documents"])]
+    pub old_loaded: u32,
+
+    /// The share of --rate that reads any one old document, and then moves a counter.
+    #[arg(long, default_value_t = 0.0, value_parser = percentage, value_name = "P")]
+    #[arg(requires = "old_documents")]
+    pub old_percent: f64,
+
+    /// The share of --rate that only moves a counter, as the lesser parts of other shards' claims do.
+    #[arg(long, default_value_t = 0.0, value_parser = percentage, value_name = "P")]
+    #[arg(conflicts_with_all = ["trace", "traffic"])]
+    pub light_percent: f64,
 
     /// Where contracts are kept. With `everywhere`, each shard has a copy and fewer transactions
     /// cross shards, so its figure is not the benchmark's number.
@@ -192,6 +212,15 @@ impl Options {
 
     pub(crate) fn start_time(&self) -> Option<Timestamp> {
         self.start_at.map(|seconds| Timestamp(seconds * 1_000_000))
+    }
+
+    pub(crate) fn archive(&self) -> anyhow::Result<Archive> {
+        let Options { old_documents: documents, old_loaded: loaded, .. } = *self;
+        let Options { old_percent, light_percent, .. } = *self;
+        ensure!(loaded <= documents, "--old-loaded is more than --old-documents");
+        ensure!(old_percent == 0.0 || documents > 0, "--old-percent needs some --old-documents");
+        ensure!(old_percent + light_percent <= 100.0, "the old and light calls are over 100%");
+        Ok(Archive { documents, loaded, old_percent, light_percent })
     }
 
     pub(crate) fn pulse(&self) -> Pulse {

@@ -6,7 +6,6 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use ledgerline_protocol::encode;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
@@ -66,7 +65,9 @@ impl Files {
 
     pub fn write_facts(&self, facts: &Facts) -> Result<()> {
         let path = self.0.with_extension("facts");
-        std::fs::write(&path, encode(facts)).with_context(about(&path))
+        let mut file = BufWriter::new(File::create(&path).with_context(about(&path))?);
+        borsh::to_writer(&mut file, facts).with_context(about(&path))?;
+        file.flush().with_context(about(&path))
     }
 
     pub fn read_facts(&self) -> Result<Facts> {

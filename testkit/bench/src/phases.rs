@@ -29,6 +29,14 @@ pub struct Group {
     pub p99_ms: f64,
 }
 
+/// The calls that read old documents of one size.
+#[derive(Clone, Debug, Serialize)]
+pub struct OldReads {
+    #[serde(flatten)]
+    pub calls: Group,
+    pub phases: Vec<Phase>,
+}
+
 fn phases_ms(ending: &Ending) -> [f64; PHASES.len()] {
     let Ending { due_us, start_us, last_attempt_us: [began_us, ran_us], end_us, .. } = *ending;
     let marks = [due_us, start_us, began_us, ran_us, end_us];
@@ -68,6 +76,16 @@ pub(crate) fn by_shard<'a>(endings: impl Iterator<Item = &'a Ending>) -> BTreeMa
         ending.shards.iter().for_each(|shard| shards.entry(*shard).or_default().push(ending));
     }
     shards.into_iter().map(|(shard, endings)| (shard, Group::new(&endings))).collect()
+}
+
+pub(crate) fn old_reads<'a>(endings: impl Iterator<Item = &'a Ending>) -> BTreeMap<u32, OldReads> {
+    let mut sizes = BTreeMap::<_, Vec<_>>::new();
+    for ending in endings {
+        ending.old_bytes.into_iter().for_each(|bytes| sizes.entry(bytes).or_default().push(ending));
+    }
+    let figures =
+        |calls: Vec<_>| OldReads { calls: Group::new(&calls), phases: phases(calls.into_iter()) };
+    sizes.into_iter().map(|(bytes, calls)| (bytes, figures(calls))).collect()
 }
 
 #[cfg(test)]

@@ -64,6 +64,14 @@ impl Pool {
     pub fn facts(&self) -> Result<Vec<Facts>> {
         self.generators.iter().map(|generator| generator.files.read_facts()).collect()
     }
+
+    /// The same, once they have ended. The facts of a long run do not fit in memory twice.
+    pub async fn into_facts(mut self) -> Result<Vec<Facts>> {
+        for generator in &mut self.generators {
+            generator.process.kill().await?;
+        }
+        self.facts()
+    }
 }
 
 impl Generator {

@@ -14,7 +14,7 @@ use crate::findings::Findings;
 use crate::job::Apart;
 use crate::latency::{Service, ratio};
 use crate::monitor::Count;
-use crate::phases::{Group, Phase, by_shard, phases};
+use crate::phases::{Group, OldReads, Phase, by_shard, old_reads, phases};
 
 const P99_LIMIT_MS: f64 = 250.0;
 const DISTANT_P99_LIMIT_MS: f64 = 500.0;
@@ -48,6 +48,9 @@ pub struct Report {
     #[serde(flatten)]
     pub halves: BTreeMap<&'static str, Service>,
     pub phases: Vec<Phase>,
+    /// By its size, the calls that read an old document. `service` counts them too.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub old_reads: BTreeMap<u32, OldReads>,
     pub by_shard: BTreeMap<u16, Group>,
     /// In the order of the slices, and of each one's generators.
     pub by_generator: Vec<Group>,
@@ -227,6 +230,7 @@ impl Report {
             service,
             apart,
             phases: phases(honest.clone().filter(is_main)),
+            old_reads: old_reads(honest.clone()),
             by_shard: by_shard(honest.clone().filter(is_main)),
             by_generator: facts.iter().map(of_generator).collect(),
             halves: halves(honest, setting.duration_us),

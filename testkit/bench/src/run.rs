@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::audit::in_parallel;
 use crate::clock::wall_clock;
 use crate::findings::Findings;
-use crate::harbor::{Attack, Workload};
+use crate::harbor::{Archive, Attack, Workload};
 use crate::monitor::Monitor;
 use crate::progress::Progress;
 use crate::report::Report;
@@ -134,7 +134,7 @@ async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Findings> 
     ensure_auditable(options, rate)?;
     let a_tenth = (rig.charter.terms().members.len() / 10).max(1);
     let hostile_members = options.hostile_members.map_or(a_tenth, usize::from);
-    let chosen = &options.misbehave;
+    let (chosen, archive) = (&options.misbehave, options.archive()?);
     let workload = Workload {
         pseudonyms: rig.pseudonyms(),
         rate,
@@ -144,6 +144,11 @@ async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Findings> 
         patients: options.patients,
         document_bytes: options.document_bytes,
         backlog: options.backlog,
+        archive: if earlier == 0 {
+            archive
+        } else {
+            Archive { loaded: archive.documents, ..archive }
+        },
         hostile_members: if options.hostile_percent > 0.0 { hostile_members } else { 0 },
         hostile_percent: options.hostile_percent,
         hostile_burst: options.hostile_burst,

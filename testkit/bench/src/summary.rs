@@ -67,6 +67,11 @@ impl Report {
                 ),
             ),
         ];
+        rows.extend(self.old_reads.iter().map(|(bytes, it)| {
+            let (calls, [p50, p99]) =
+                (it.calls.calls, [it.calls.p50_ms, it.calls.p99_ms].map(time));
+            ("old", format!("{calls} calls read a document of {bytes} bytes: p50 {p50}, p99 {p99}"))
+        }));
         rows.extend(self.apart.iter().map(|(apart, service)| {
             let label = match apart {
                 Apart::HotRecord => "hot",

@@ -79,7 +79,7 @@ impl Trial<'_> {
         let read_back = async { self.read_back(&mut pool, decided?).await }.await;
         self.progress.doing("auditing");
         pool.order(Order::Testify, self.progress).await?;
-        let facts = pool.facts()?;
+        let facts = pool.into_facts().await?;
         self.monitor.survey().await;
         let mut caught = self.monitor.accused();
         caught.retain(|replica| self.rig.is_liar(*replica) || !accused_before.contains(replica));

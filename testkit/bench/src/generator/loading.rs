@@ -11,7 +11,7 @@ use ledgerline_harbor as harbor;
 
 use super::{Generator, persist, tell};
 use crate::filler::labelled;
-use crate::harbor::{Record, Task};
+use crate::harbor::{OldDocument, Record, Task};
 use crate::job::{Load, Member, Work};
 use crate::orders::Notice;
 
@@ -96,6 +96,11 @@ impl Generator {
             Load::Harbor(record) => {
                 record.write(transaction, &self.job.names, &mut self.fork_random()).await
             }
+            Load::Old(document) => {
+                let key = document.key(&self.job.names);
+                transaction.create(&key, document.contents(&key));
+                Ok(())
+            }
             Load::Trace { key, size } => {
                 put(transaction, 0, key, *size);
                 Ok(())
@@ -116,7 +121,12 @@ impl Generator {
             Err(harbor::Error::Ledger(error)) => return Err(error),
             Err(unready) => return Ok(Err(unready)),
         };
-        self.note_commit(&submission, Vec::new());
+        // The audit takes an old document as inherited, in the run that loads it too.
+        let mut commit = self.commit(&submission, Vec::new());
+        if batch.iter().any(|load| matches!(load, Load::Old(_))) {
+            commit.writes.retain(|(key, _)| !OldDocument::is_key(key));
+        }
+        self.facts.borrow_mut().commits.push(commit);
         Ok(Ok(()))
     }
 }

@@ -43,6 +43,7 @@ const BUSY_PER_S: u64 = 2_000;
 
 /// About what is kept of a transaction for the audit. Finding room for that is no part of its cost.
 const BYTES_FOR_AN_ARRIVAL: usize = 2 << 10;
+const MOST_WARMED_BYTES: usize = 512 << 20;
 
 /// Carries out the orders on standard input, for the job at `files` and the cluster in `cluster`.
 /// The process ends when its input does, so it cannot outlive the benchmark.
@@ -137,7 +138,8 @@ impl Generator {
             Order::Connect => self.connect().await,
             Order::Load { round } => {
                 if round == 0 {
-                    ledgerline_server::warm_heap(self.job.arrivals.len() * BYTES_FOR_AN_ARRIVAL);
+                    let bytes = self.job.arrivals.len() * BYTES_FOR_AN_ARRIVAL;
+                    ledgerline_server::warm_heap(bytes.min(MOST_WARMED_BYTES));
                 }
                 self.load(round).await
             }

@@ -20,7 +20,7 @@ use super::{Generator, tell};
 use crate::clock::{Clock, wall_clock};
 use crate::facts::{Call, Change, Ending, Outcome, Reading};
 use crate::filler::labelled;
-use crate::harbor::{Stage, Task, pay_again};
+use crate::harbor::{OldDocument, Stage, Task, light_call, pay_again};
 use crate::job::{Arrival, Member, Raiding, Work};
 use crate::orders::Notice;
 use crate::traffic::{HOT_RECORD, updates_hot_record};
@@ -106,12 +106,15 @@ impl Generator {
                 let inherited = call.map(|call| call.inherited).unwrap_or_default();
                 asked_for(steps, [attempts.last_reads.take(), inherited].concat())
             }
-            Work::Harbor(_) | Work::Contend(_) => Vec::new(),
+            Work::Harbor(_) | Work::Contend(_) | Work::Light(_) => Vec::new(),
         };
         let (last_attempt_us, shards) = (attempts.last_times_us.get(), attempts.shards.take());
         let attempts = attempts.count.get();
         let is_moved = matches!(&arrival.work, Work::Harbor(task)
             if task.is_moved(self.client(member).charter(), &self.job.names));
+        let old = if let Work::Light(document) = arrival.work { document } else { None };
+        let expected = old.map(|document| document.expected(&self.job.names));
+        self.facts.borrow_mut().inherited.extend(expected);
         let ending = Ending {
             id,
             member,
@@ -123,6 +126,7 @@ impl Generator {
             shards,
             attempts,
             is_moved,
+            old_bytes: old.map(OldDocument::bytes),
             reads,
         };
         self.facts.borrow_mut().endings.push(ending);
@@ -165,7 +169,7 @@ impl Generator {
             _ if !self.job.batches => None,
             Work::Harbor(task) => task.batch_on(self.client(arrival.member), &self.job.names),
             Work::Trace(steps) => updates_hot_record(steps).then(|| HOT_RECORD.into()),
-            Work::Contend(_) => None,
+            Work::Contend(_) | Work::Light(_) => None,
         }
     }
 
@@ -220,6 +224,10 @@ impl Generator {
                 task.run(&transaction, &self.job.names, &mut self.fork_random()).await
             }
             Work::Trace(steps) => replay(&transaction, arrival.id, steps).await.map_err(Into::into),
+            Work::Light(document) => {
+                let call = light_call(&transaction, &self.job.names, arrival.member, *document);
+                call.await.map_err(Into::into)
+            }
             Work::Contend(key) => contend(&transaction, key).await.map_err(Into::into),
         };
         let reads = transaction.reads().into_iter().map(|(key, entry)| Reading::new(key, &entry));

@@ -1,5 +1,7 @@
 //! Reading keys before and after the timed run, and learning the outcomes that were left in doubt.
 
+use std::cell::Cell;
+
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Entry, Epoch, Error, Key, Listed, Outage, Outcome, Snapshot};
@@ -14,9 +16,6 @@ const READS_IN_FLIGHT: usize = 256;
 /// Replicas bound what they queue for one member, so large values are read fewer at a time.
 const BYTES_IN_FLIGHT: usize = 4 << 20;
 
-/// A snapshot does not last, so a fresh one is taken after this many rounds of reads.
-const ROUNDS_PER_SNAPSHOT: usize = 64;
-
 const MEMBERS_LISTING: usize = 4;
 
 /// A page may read this many rows in every shard, so few large pages cost less than many small ones.
@@ -26,6 +25,11 @@ const DOUBTS_IN_FLIGHT: usize = 64;
 
 fn keys(listed: &[(Member, String)]) -> Vec<(Member, Key)> {
     listed.iter().map(|(member, key)| (*member, key.as_str().into())).collect()
+}
+
+/// For a call that takes a new snapshot when it is repeated.
+fn expired_may_pass(error: Error) -> Error {
+    if let Error::Expired(_) = error { Outage::TimedOut.into() } else { error }
 }
 
 impl Generator {
@@ -76,16 +80,17 @@ impl Generator {
     /// From snapshots, where two matching replies are exact however far behind or dishonest any
     /// replica is. Nothing is written after `decided`, so any later one will do as well.
     pub(super) async fn read_back(&self, decided: Epoch) -> Result<()> {
-        for keys in self.keys_to_read_back().chunks(ROUNDS_PER_SNAPSHOT * self.reads_in_flight()) {
-            let epoch = self.snapshot(keys[0].0, decided).await?.epoch();
-            let read = |member, key| async move {
-                let entry = self.client(member).snapshot_at(epoch).entry(&key).await?;
-                self.facts.borrow_mut().books.note(&key, &entry);
-                Ok(entry)
-            };
-            let readings = self.read_all(keys, read).await?;
-            self.facts.borrow_mut().finals.extend(readings);
-        }
+        let keys = self.keys_to_read_back();
+        let Some((first, _)) = keys.first() else { return Ok(()) };
+        let snapshot = persist(|| self.snapshot(*first, decided)).await;
+        let newest = &Cell::new(snapshot.context("cannot take a snapshot")?.epoch());
+        let read = |member, key| async move {
+            let entry = self.read_sealed(member, &key, newest).await?;
+            self.facts.borrow_mut().books.note(&key, &entry);
+            Ok(entry)
+        };
+        let readings = self.read_all(&keys, read).await?;
+        self.facts.borrow_mut().finals = readings;
         // A member's account is watched by just one generator, of all hosts'.
         let accounts = self.job.watched.iter().filter(|(_, key)| key.starts_with("account/"));
         let members = stream::iter(accounts.map(|(member, _)| Ok(*member)));
@@ -94,12 +99,27 @@ impl Generator {
             .await
     }
 
-    async fn snapshot(&self, member: Member, decided: Epoch) -> Result<Snapshot> {
-        let newest = || async {
-            let snapshot = self.client(member).snapshot().await?;
-            if snapshot.epoch() >= decided { Ok(snapshot) } else { Err(Outage::TimedOut.into()) }
-        };
-        persist(newest).await.context("cannot take a snapshot")
+    /// A snapshot does not last, so whoever finds that the `newest` has expired takes another.
+    async fn read_sealed(
+        &self,
+        member: Member,
+        key: &Key,
+        newest: &Cell<Epoch>,
+    ) -> Result<Entry, Error> {
+        let client = self.client(member);
+        match client.snapshot_at(newest.get()).entry(key).await {
+            Err(Error::Expired(_)) => {
+                let epoch = client.snapshot().await?.epoch();
+                newest.update(|newest| newest.max(epoch));
+                client.snapshot_at(newest.get()).entry(key).await.map_err(expired_may_pass)
+            }
+            entry => entry,
+        }
+    }
+
+    async fn snapshot(&self, member: Member, decided: Epoch) -> Result<Snapshot, Error> {
+        let snapshot = self.client(member).snapshot().await?;
+        if snapshot.epoch() >= decided { Ok(snapshot) } else { Err(Outage::TimedOut.into()) }
     }
 
     async fn list_claims(&self, member: Member, decided: Epoch) -> Result<()> {
@@ -107,8 +127,11 @@ impl Generator {
         for stage in Stage::ALL {
             let mut listing = claims_at(client, stage);
             loop {
-                let snapshot = self.snapshot(member, decided).await?;
-                let page = persist(|| snapshot.list(&listing, LISTED_AT_ONCE)).await?;
+                let list = || async {
+                    let snapshot = self.snapshot(member, decided).await?;
+                    snapshot.list(&listing, LISTED_AT_ONCE).await.map_err(expired_may_pass)
+                };
+                let page = persist(list).await.context("cannot list a member's claims")?;
                 let ours = page.iter().filter(|listed| self.job.names.is_of_this_run(&listed.key));
                 let row = |listed: &Listed| {
                     (client.name().into(), listed.key.clone(), stage.word().into())
@@ -131,7 +154,8 @@ impl Generator {
             });
             keys.extend(records.map(|(key, _)| (commit.author, key.clone())));
         }
-        keys.sort_unstable();
+        // In the store's order, so that neighbours share a read of the disk, and members take turns.
+        keys.sort_unstable_by(|one, other| (&one.1, one.0).cmp(&(&other.1, other.0)));
         keys.dedup();
         keys
     }

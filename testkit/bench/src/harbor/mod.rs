@@ -3,6 +3,7 @@
 //! A schedule holds only numbers, so that millions of arrivals are small. Keys and documents are
 //! made from them when they are due.
 
+mod archive;
 mod attack;
 mod population;
 mod schedule;
@@ -17,6 +18,7 @@ use ledgerline_protocol::{Charter, Key};
 use serde::{Deserialize, Serialize};
 
 use crate::job::Member;
+pub(crate) use archive::{Archive, OldDocument, light_call};
 pub use attack::Attack;
 pub(crate) use schedule::Workload;
 pub(crate) use writing::pay_again;

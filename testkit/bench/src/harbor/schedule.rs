@@ -10,8 +10,9 @@ use ledgerline_protocol::{Charter, limits};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use super::archive::tallies;
 use super::population::Population;
-use super::{Attack, Claim, Names, Plan, Record, Stage, Task, attack};
+use super::{Archive, Attack, Claim, Names, OldDocument, Plan, Record, Stage, Task, attack};
 use crate::job::{Arrival, Job, Load, Member, Work};
 use crate::pulse::Pulse;
 
@@ -36,6 +37,7 @@ pub(crate) struct Workload {
     pub document_bytes: u32,
     /// Claims that wait to be adjudicated at the start, whether or not the run gets to them.
     pub backlog: u32,
+    pub archive: Archive,
     pub hostile_members: usize,
     pub hostile_percent: f64,
     pub hostile_burst: u64,
@@ -65,10 +67,12 @@ impl Workload {
             visits: HashMap::default(),
             plans: HashSet::default(),
             contracts: HashSet::default(),
+            tallying: HashSet::default(),
             to_adjudicate: Queue::default(),
             to_pay: Queue::default(),
             to_coordinate: Queue::default(),
         };
+        drawing.load_archive();
         for _ in 0..self.backlog {
             let claim = drawing.submitted();
             drawing.to_adjudicate.0.push_back((0, claim));
@@ -118,6 +122,8 @@ struct Drawing<'a> {
     visits: HashMap<(Plan, Member), u32>,
     plans: HashSet<Plan>,
     contracts: HashSet<(Member, Member)>,
+    /// The members that have made a light call.
+    tallying: HashSet<Member>,
     to_adjudicate: Queue,
     to_pay: Queue,
     to_coordinate: Queue,
@@ -125,6 +131,44 @@ struct Drawing<'a> {
 
 impl Drawing<'_> {
     fn arrive(&mut self, due_us: u64) {
+        let Archive { documents, old_percent, light_percent, .. } = self.workload.archive;
+        // A run without them draws nothing here, so that its seed gives the same claims.
+        let both_percent = old_percent + light_percent;
+        let (member, work) = if both_percent > 0.0 && self.random.random_bool(both_percent / 100.0)
+        {
+            let is_old = self.random.random_bool(old_percent / both_percent);
+            let document = is_old.then(|| OldDocument(self.random.random_range(0..documents)));
+            (self.light_caller(), Work::Light(document))
+        } else {
+            let task = self.next_task(due_us);
+            (task.author(), Work::Harbor(task))
+        };
+        let id = self.job.arrivals.len() as u64 + 1;
+        self.job.arrivals.push(Arrival { id, due_us, member, work, misbehave: None });
+    }
+
+    fn load_archive(&mut self) {
+        let Archive { documents, loaded, .. } = self.workload.archive;
+        let members = 0..self.job.names.members.len() as Member;
+        let honest = Vec::from_iter(members.filter(|member| self.population.is_honest(*member)));
+        let loads = (loaded..documents).map(|number| Load::Old(OldDocument(number)));
+        self.job.loads.extend(honest.into_iter().cycle().zip(loads));
+    }
+
+    fn light_caller(&mut self) -> Member {
+        let member = loop {
+            let member = self.population.draw_hospital(&mut self.random);
+            if self.population.is_honest(member) {
+                break member;
+            }
+        };
+        if self.tallying.insert(member) {
+            self.job.watched.extend(tallies(&self.job.names, member).map(|key| (member, key)));
+        }
+        member
+    }
+
+    fn next_task(&mut self, due_us: u64) -> Task {
         let ready_us = due_us + self.workload.stage_lag_us();
         let (claim, stage) = match self.random.random_range(0..100) {
             0..40 => (self.submit(ready_us), Stage::Submit { bytes: self.document_bytes() }),
@@ -142,10 +186,7 @@ impl Drawing<'_> {
                 (claim, Stage::Coordinate { secondary })
             }
         };
-        let task = Task { claim, stage };
-        let id = self.job.arrivals.len() as u64 + 1;
-        let (member, work) = (task.author(), Work::Harbor(task));
-        self.job.arrivals.push(Arrival { id, due_us, member, work, misbehave: None });
+        Task { claim, stage }
     }
 
     /// The next claim of an honest hospital. Those of hostile ones that are drawn on the way are

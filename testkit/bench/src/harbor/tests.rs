@@ -28,6 +28,7 @@ fn workload() -> Workload {
         patients: 1_000_000,
         document_bytes: 1_000,
         backlog: 0,
+        archive: Archive::default(),
         hostile_members: 0,
         hostile_percent: 0.0,
         hostile_burst: 0,
@@ -179,4 +180,21 @@ fn the_seed_decides_the_schedule_and_the_run_decides_the_keys() {
     assert_ne!(draw(1, 0).arrivals, draw(2, 0).arrivals);
     let first_key = |job: Job| job.names.claim(tasks(&job).next().unwrap().1.claim).claim_key();
     assert_ne!(first_key(draw(1, 0)), first_key(draw(1, 7)));
+}
+
+#[test]
+fn old_and_light_calls_have_their_shares_and_only_missing_documents_are_loaded() {
+    let archive = Archive { documents: 900, loaded: 600, old_percent: 20.0, light_percent: 50.0 };
+    let job = Workload { rate: 1_000.0, archive, ..workload() }.draw(&CHARTER, 0).unwrap();
+    let percent = |counts: fn(&Work) -> bool| {
+        let count = job.arrivals.iter().filter(|it| counts(&it.work)).count();
+        (100.0 * count as f64 / job.arrivals.len() as f64).round()
+    };
+    assert_eq!(percent(|work| matches!(work, Work::Light(Some(OldDocument(..900))))), 20.0);
+    assert_eq!(percent(|work| *work == Work::Light(None)), 50.0);
+    let loaded = job.loads.iter().filter_map(|(_, load)| match load {
+        Load::Old(OldDocument(number)) => Some(*number),
+        _ => None,
+    });
+    assert!(loaded.eq(600..900));
 }
