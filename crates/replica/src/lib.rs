@@ -66,6 +66,6 @@ pub use read::Disclosure;
 pub use safety::revival::{RevivalMark, Witnesses};
 pub use safety::rounds::{Claim, FIRST_LED_ROUND, Rounds};
 pub use state::DiskUse;
-pub use state::schema::{LOOKED_UP, is_looked_up};
+pub use state::schema::{LOOKED_UP, is_history, is_looked_up};
 pub use sync::{Checked, Commits, Compared, Flaw, Revocations, Salvage, SealedCopy, Tail, Tails};
 pub use upgrade::{Logged, NewLog, OldFolder, READY_FOLDERS, Unfit, Upgrade};

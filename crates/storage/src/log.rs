@@ -4,6 +4,7 @@ mod appender;
 mod folder;
 mod format;
 mod gist;
+mod packing;
 mod replay;
 mod writer;
 

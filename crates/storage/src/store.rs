@@ -16,6 +16,7 @@ mod growing_filter;
 mod key_filter;
 mod manifest;
 mod options;
+mod packing;
 mod pause;
 mod reclaiming;
 mod scanning;
@@ -26,6 +27,7 @@ mod vouching;
 mod waiting;
 mod warmth;
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
@@ -35,7 +37,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::{Epoch, RowKey, ShardId};
+use ledgerline_protocol::{Epoch, Level, RowKey, ShardId};
 use ledgerline_replica::{Change, Newest, Scanned, Snapshot, Space, Store, StoreError, Visit};
 use rocksdb::{DB, ErrorKind, IteratorMode, ReadOptions};
 use rustix::io::Errno;
@@ -132,7 +134,10 @@ impl Database {
             return value.filter(|_| self.failure.get().is_none());
         }
         let mut stored = self.attempt(|rocks| rocks.get_opt(key, options))??;
-        stored.truncate(self.vouched(key, &stored)?.len());
+        match self.vouched(key, &stored)? {
+            Cow::Borrowed(value) => stored.truncate(value.len()),
+            Cow::Owned(value) => stored = value,
+        }
         Some(stored)
     }
 
@@ -166,7 +171,7 @@ impl Database {
                 while let Some((key, stored)) = rows.item()
                     && let Some(value) = self.vouched(key, stored)
                     && self.is_counted(key)
-                    && visit(key, value).is_continue()
+                    && visit(key, &value).is_continue()
                 {
                     rows.next();
                 }
@@ -398,13 +403,17 @@ impl RocksStore {
     fn start_writer(&mut self) -> Result<(), StoreError> {
         let (database, options) = (Arc::clone(&self.database), options::write_options());
         let work = move || {
+            let mut may_pack = false;
             database.backlog.drain(|run| {
+                may_pack =
+                    may_pack || DataFolder::level_around(database.rocks.path()) >= Level::THIRD;
                 database.pause.sit_out();
                 let keeping = database.row_key.as_ref().zip(database.census.as_ref());
                 let (row_key, census) = keeping.expect("a backup is only read");
                 census.note(&database, run.iter().flat_map(|batch| batch.puts_from(&[])));
-                database
-                    .with_room(|rocks| rocks.write_opt(batch::for_rocks(run, row_key), &options));
+                database.with_room(|rocks| {
+                    rocks.write_opt(batch::for_rocks(run, row_key, may_pack), &options)
+                });
             });
         };
         self.start("store-writer", work)

@@ -77,6 +77,11 @@ pub(crate) fn is_data(row: &[u8]) -> bool {
     row.first() == Some(&DATA)
 }
 
+/// Whether a row is one of an epoch's. A store may compress these, and none begins with the byte 255.
+pub fn is_history(row: &[u8]) -> bool {
+    row.first() == Some(&HISTORY)
+}
+
 /// Whether a row is often asked for by its name before it exists: one of the data, but not of an index, whose
 /// table has a dot in its name. A store keeps a list of these, so this is a format.
 pub fn is_looked_up(row: &[u8]) -> bool {

@@ -7,6 +7,7 @@ use ledgerline_protocol::RowKey;
 use ledgerline_replica::{Change, RowChange, Rows, SortedRows, Visit};
 use rocksdb::WriteBatch;
 
+use super::packing::pack;
 use super::vouching::{MAC_BYTES, vouch};
 
 /// What a row takes in a batch beyond its key and value, at most.
@@ -83,7 +84,7 @@ impl Batch {
 }
 
 /// The net effect of a `run` of batches, oldest first, of which only the first may clear ranges.
-pub fn for_rocks(run: &[Arc<Batch>], row_key: &RowKey) -> WriteBatch {
+pub fn for_rocks(run: &[Arc<Batch>], row_key: &RowKey, may_pack: bool) -> WriteBatch {
     assert!(!run.iter().skip(1).any(|batch| batch.clears()));
     let mut merged = WriteBatch::with_capacity_bytes(run.iter().map(|batch| batch.bytes()).sum());
     for range in run.iter().flat_map(|batch| &batch.cleared) {
@@ -97,7 +98,7 @@ pub fn for_rocks(run: &[Arc<Batch>], row_key: &RowKey) -> WriteBatch {
     for (key, value) in rows {
         match value {
             Some(value) => {
-                vouch(row_key, key, value, &mut stored);
+                vouch(row_key, key, &pack(key, value, may_pack), &mut stored);
                 merged.put(key, &stored);
             }
             None => merged.delete(key),

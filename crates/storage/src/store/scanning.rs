@@ -95,7 +95,7 @@ impl Database {
             rows.seek(range.start);
             while let Some((key, stored)) = rows.item() {
                 let value = self.vouched(key, stored);
-                if value.is_none_or(|value| visit(passed(), Stop::Row(key, value)).is_break()) {
+                if value.is_none_or(|value| visit(passed(), Stop::Row(key, &value)).is_break()) {
                     return Ok(ControlFlow::Break(()));
                 }
                 rows.next();

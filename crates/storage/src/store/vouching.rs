@@ -4,10 +4,13 @@
 //! was written through RocksDB by someone else. A liar can see such a row in a page, and give clients the
 //! same. So each value is followed by a MAC of the row. That cannot show a row that is old or missing.
 
+use std::borrow::Cow;
+
 use ledgerline_protocol::RowKey;
 use ledgerline_replica::StoreError;
 
 use super::Database;
+use super::packing::unpack;
 
 pub const MAC_BYTES: usize = 8;
 
@@ -26,11 +29,12 @@ pub fn value_in<'a>(row_key: &RowKey, key: &[u8], stored: &'a [u8]) -> Option<&'
 
 impl Database {
     /// The value in what RocksDB holds for a row. If it is not ours, the store has failed.
-    pub(super) fn vouched<'a>(&self, key: &[u8], stored: &'a [u8]) -> Option<&'a [u8]> {
+    pub(super) fn vouched<'a>(&self, key: &[u8], stored: &'a [u8]) -> Option<Cow<'a, [u8]>> {
         let found = match &self.row_key {
             Some(row_key) => value_in(row_key, key, stored),
             None => stored.split_last_chunk::<MAC_BYTES>().map(|(value, _)| value),
         };
+        let found = found.and_then(|value| unpack(key, value));
         if found.is_none() {
             let damage = "a row has been altered, or was written under another key";
             self.failure.get_or_init(|| StoreError::Damaged(damage.into()));
