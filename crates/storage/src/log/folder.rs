@@ -162,7 +162,7 @@ impl Folder {
         let (file, segment) = begin_segment(&unfinished, number)?;
         let offset = SEGMENT_HEADER_BYTES as u64;
         let bytes =
-            group.pack(offset, &mut Packer::new(segment.version)?)?.finish(segment.salt, false)?;
+            group.pack(offset, &mut Packer::new(segment.version))?.finish(segment.salt, false)?;
         file.write_all_at(bytes, offset)?;
         self.forget_synced()?;
         file.sync_all()?;

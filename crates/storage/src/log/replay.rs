@@ -99,7 +99,7 @@ fn open_segment(folder: &Folder, number: u64) -> Result<(File, Segment), Stop> {
 /// Moves `tail` past each whole group. Says whether one of them was the segment's last.
 fn replay_segment(file: &File, tail: &mut Tail, visit: &mut impl FnMut(&[u8])) -> io::Result<bool> {
     let mut reader = BufReader::with_capacity(READ_BYTES, file);
-    let (mut group, mut unpacker) = (Vec::new(), Unpacker::new(tail.segment.version)?);
+    let (mut group, mut unpacker) = (Vec::new(), Unpacker::new(tail.segment.version));
     loop {
         let Some(header) = read_group(&mut reader, tail, &mut group)? else {
             return Ok(false);

@@ -83,8 +83,7 @@ impl Writer {
         }
         self.collect_chore()?;
         let tail = &mut self.tail;
-        let mut packer =
-            tail.packer.take().map_or_else(|| Packer::new(tail.segment.version), Ok)?;
+        let mut packer = tail.packer.take().unwrap_or_else(|| Packer::new(tail.segment.version));
         let group = self.group.pack(tail.offset, &mut packer)?;
         let end = tail.offset + group.finished_bytes();
         // Roll while another group like this one would still fit, so that the file seldom grows.
