@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{REPLICAS, VOUCH, VOUCH_SEALED};
 use ledgerline_protocol::{
-    Digest, Epoch, Page, PageQuery, Peer, ReplicaId, Seal, Seat, Selection, Tag, Tally, Timestamp,
+    Digest, Epoch, Key, Page, PageQuery, Peer, ReplicaId, Seal, Seat, Selection, Tag, Tally,
+    Timestamp,
 };
 
 use super::Syncer;
@@ -327,7 +328,7 @@ fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Se
         return replay.next_data(&replay.ranges);
     }
     if replay.complete_at >= Some(at) {
-        return replay.wanted.ask(cx, at).map(Selection::Keys);
+        return next_keys(cx, replay, at).map(Selection::Keys);
     }
     if replay.awaits_history() {
         return None;
@@ -344,6 +345,23 @@ fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Se
         replay.history = HistoryCursor::start_of(kept);
     }
     Some(replay.history.selection())
+}
+
+/// On the way it stores the rows that the history has given in full, a bounded number of pages at a time.
+fn next_keys(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Vec<Key>> {
+    for _ in 0..PAGES_AT_ONCE.min(cx.ledger.room.pages()) {
+        let known = replay.wanted.take_known(cx, at);
+        if known.iter().len() == 0 {
+            return replay.wanted.ask();
+        }
+        store_copied(cx, replay, at, vec![Change::Rows(known)]);
+        cx.wake_by(cx.now);
+        let keys = replay.wanted.ask();
+        if keys.is_some() || cx.ledger.store().is_behind() {
+            return keys;
+        }
+    }
+    None
 }
 
 fn next_to_rehearse(
@@ -456,17 +474,21 @@ fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, mut page:
     if page.more {
         cx.events.note(Event::FullPageCopied);
     }
-    let before = cx.ledger.metadata().frontier;
-    if cx.ledger.applied() < before && before < query.at {
-        cx.events.note(Event::SnapshotChanged);
-    }
     let change = |(key, value)| match value {
         Some(value) => Change::Put { key, value },
         None => Change::Delete { key },
     };
     changes.extend(page.rows.into_iter().map(change));
+    store_copied(cx, replay, query.at, changes);
+}
+
+fn store_copied(cx: &mut Context, replay: &mut Replay, at: Epoch, changes: Vec<Change>) {
+    let before = cx.ledger.metadata().frontier;
+    if cx.ledger.applied() < before && before < at {
+        cx.events.note(Event::SnapshotChanged);
+    }
     replay.is_unflushed = true;
-    cx.ledger.write_copied((query.at, cx.charter.end_of(query.at)), changes);
+    cx.ledger.write_copied((at, cx.charter.end_of(at)), changes);
 }
 
 impl CatchUp {

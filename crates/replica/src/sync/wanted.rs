@@ -1,7 +1,7 @@
 //! **Invariant: a record is copied by its key only if it is what the sealed history last wrote there.**
 //!
 //! The history has an add's amount, so counters are not copied but worked out. Of a record it has the
-//! writer and a digest. Hours of it name more records than memory holds, so they wait in the store.
+//! writer and a digest, which is all that there is to one that is empty or deleted. Hours of it name more records than memory holds, so they wait in the store.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -120,14 +120,28 @@ impl Wanted {
         changes
     }
 
-    /// The keys to ask for next. The history must have been replayed through the snapshot that is asked.
-    pub fn ask(&mut self, cx: &Context, at: Epoch) -> Option<Vec<Key>> {
+    /// Goes on to the next keys, if all so far have been asked for, and returns the rows that need no asking. Those of
+    /// indexes are most of all, and each would cost two peers a read of their disks. The history must have been
+    /// replayed through the snapshot `at`.
+    pub fn take_known(&mut self, cx: &Context, at: Epoch) -> Rows {
         if self.taken.values().all(|(_, is_asked)| *is_asked) {
             self.take_more(cx);
         }
         // The copy may have begun on a snapshot from before a split.
         let owned = cx.owned(Some(at));
         self.taken.retain(|key, _| owned.has(key.as_str()));
+        let is_known =
+            |expected: &Expected| expected.is_none_or(|it| it.1 == Value::empty().digest());
+        let mut rows = Rows::default();
+        for (key, (expected, _)) in self.taken.extract_if(.., |_, (it, _)| is_known(it)) {
+            let stored = expected.map(|(stamp, _)| Stored::Record { stamp, value: Value::empty() });
+            schema::push_data(&mut rows, &key, stored.as_ref());
+        }
+        rows
+    }
+
+    /// The keys to ask for next, of those that [`take_known`](Self::take_known) has left.
+    pub fn ask(&mut self) -> Option<Vec<Key>> {
         let unasked = self.taken.iter_mut().filter(|(_, (_, is_asked))| !is_asked);
         let keys = Vec::from_iter(unasked.take(KEYS_AT_ONCE).map(|(key, (_, is_asked))| {
             *is_asked = true;

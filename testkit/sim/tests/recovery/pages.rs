@@ -1,7 +1,7 @@
 //! Honest replicas must cut their pages alike, or a scrub would take the difference for damage.
 //! And pages that are copied side by side must add up to the whole.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -121,6 +121,36 @@ fn a_copy_in_many_stretches_survives_a_forger_a_crash_and_changes_to_what_it_has
     let lengths =
         ["3990", "3980", "3981"].map(|it| value_at(&mut world, r, &format!("rec/r0/g/{it}")));
     assert_eq!(lengths.map(|value| value.unwrap().len()), ["absent".len(), 110_000, "new".len()]);
+    world.settle();
+}
+
+/// Each key that is asked for costs two peers a read, and most are those of index rows, which are empty.
+#[test]
+fn a_catch_up_asks_only_for_the_records_that_the_history_does_not_give_in_full() {
+    let (mut world, [_, r, ..]) = (World::new(Setup::default()), cast());
+    write_each(&mut world, 0..3_000, &Write::Put("old".into()));
+    world.run_for(ms(20_000));
+    world.crash(r);
+    write_each(&mut world, 0..1_500, &Write::Delete);
+    write_each(&mut world, 1_500..4_000, &Write::Put("".into()));
+    write_each(&mut world, (0..4_000).step_by(1_000), &Write::Put("new".into()));
+    world.run_for(ms(20_000));
+
+    let asked = Rc::new(RefCell::new(BTreeSet::new()));
+    let asking = asked.clone();
+    world.rule(move |packet| {
+        if let Some(Peer::WantPage { query, .. }) = packet.peer()
+            && let Selection::Keys(keys) = &query.selection
+        {
+            asking.borrow_mut().extend(keys.iter().cloned());
+        }
+        Fate::Pass
+    });
+    start_and_await(&mut world, r);
+    assert_eq!((asked.borrow().len(), world.count(r, Event::FullCopy)), (4, 0));
+    let values = ["1000", "1001", "2001", "3001"]
+        .map(|it| value_at(&mut world, r, &format!("rec/r0/g/{it}")).unwrap());
+    assert_eq!(values, ["new", "absent", "", ""]);
     world.settle();
 }
 

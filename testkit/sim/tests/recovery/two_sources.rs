@@ -103,7 +103,8 @@ fn drop_slice(number: u8) -> Alteration {
 
 /// The copier misses a busy epoch, and is offered an altered form of it. The world compares its store
 /// with the others' at every seal that it reaches. `alteration` is shown the stores from before.
-fn assert_is_not_misled_by(alteration: impl Fn(&World) -> Alteration) {
+/// Says whether any page was altered.
+fn catch_up_beside(alteration: impl Fn(&World) -> Alteration) -> (World, bool) {
     let mut world = with_a_sealed_record();
     let [l, _, copier, ..] = cast();
     let deleted = save(&mut world, DELETED, "old");
@@ -116,8 +117,13 @@ fn assert_is_not_misled_by(alteration: impl Fn(&World) -> Alteration) {
     let was_altered = offer_altered_pages(&mut world, alter);
     world.start(copier);
     world.run_for(ms(5_000));
-    assert!(was_altered.get());
-    assert_eq!(world.count(copier, Event::CaughtUp), 0);
+    (world, was_altered.get())
+}
+
+fn assert_is_not_misled_by(alteration: impl Fn(&World) -> Alteration) {
+    let (mut world, was_altered) = catch_up_beside(alteration);
+    assert!(was_altered);
+    assert_eq!(world.count(cast()[2], Event::CaughtUp), 0);
     world.settle();
 }
 
@@ -129,9 +135,14 @@ fn a_liar_and_one_disk_cannot_pass_an_altered_record() {
 #[test]
 fn nor_a_record_that_is_missing_or_old_or_deleted() {
     assert_is_not_misled_by(|_| set_row(KEY, None));
-    for key in [KEY, DELETED] {
-        assert_is_not_misled_by(|world| set_row(key, world.stored_row(cast()[0], key)));
-    }
+    assert_is_not_misled_by(|world| set_row(KEY, world.stored_row(cast()[0], KEY)));
+
+    // The history says that it was deleted, so no peer is asked.
+    let (mut world, was_altered) =
+        catch_up_beside(|world| set_row(DELETED, world.stored_row(cast()[0], DELETED)));
+    assert!(!was_altered && world.count(cast()[2], Event::CaughtUp) > 0);
+    assert_eq!(world.stored_row(cast()[2], DELETED), None);
+    world.settle();
 }
 
 #[test]
