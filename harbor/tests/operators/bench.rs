@@ -93,6 +93,22 @@ fn harbor_runs_twice_on_a_cluster_that_is_kept() {
 }
 
 #[test]
+fn old_documents_are_read_in_a_later_run_and_the_audit_misses_those_never_loaded() {
+    let dir = tempdir().unwrap();
+    let flags = "--shards 1 --members 10 --rate 40 --seconds 2 --cluster kept --old-percent 60";
+    let flags = format!("{flags} --light-percent 20 --old-documents");
+    for more in ["100", "150 --old-loaded 100"] {
+        let report = clean_run(&dir, &format!("{flags} {more}"));
+        for bytes in ["1000", "10000"] {
+            assert!(number(&report["old_reads"][bytes], "calls") > 0.0, "{report}");
+        }
+    }
+    let output = command(dir.path(), &format!("{flags} 300 --old-loaded 300")).output().unwrap();
+    let missed = report(&output)["first_violations"][0].to_string();
+    assert!(!output.status.success() && missed.contains("/archive"), "{missed}");
+}
+
+#[test]
 fn harbor_stays_correct_beside_a_liar_and_hostile_members() {
     let load = "--members 20 --rate 40 --seconds 4 --liars mixed --hostile-percent 20";
     // One shard ends what is deserted by its own timers. Only verdicts of several need a finisher.
