@@ -66,7 +66,8 @@ impl Packer {
         });
         frame.write_all(records)?;
         frame.flush()?;
-        packed.write_all(&std::mem::take(frame.get_mut()))?;
+        packed.write_all(frame.get_ref())?;
+        frame.get_mut().clear();
         Ok(packed.position() as usize)
     }
 }
