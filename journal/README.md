@@ -115,6 +115,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [How fast the whole is, after the work on costs](speed-of-the-whole.md)
 - [The scan in each ruling](the-scan-in-each-ruling.md)
 - [What a transaction need not ask, send or write](needless-work.md)
+- [Fewer bytes in the log and the history](fewer-bytes.md), and why documents are still written twice
 - [What a transaction sends, and what that costs](the-wires-account.md)
 - [Which calls run twice, and which are never saved](second-attempts.md)
 - [Excerpts: one batch for all of a patient's hospitals](excerpts.md)
@@ -163,6 +164,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Saying from memory that a key is absent](absent-keys.md)
 - [Merges, the scrub and the store's bytes, beside the vote](merging.md)
 - [Large stores, one dimension at a time](large-stores.md)
+- [Old data: half an hour on a store of ten times memory](old-data.md), and a catch-up that asks for less
 - [What a client waits for, and what it does about a hot record](client.md)
 - [The gateway and the console](gateway.md)
 - [A gateway that can face a network](facing-a-network.md)
