@@ -262,9 +262,10 @@ impl DataFolder {
         if path.exists() { Ok(DataFolder::open_either(path)?.level) } else { Ok(Level::FIRST) }
     }
 
-    /// The same for the folder of a log or a store, which go by the very marker that keeps earlier releases out.
-    pub(crate) fn level_around(part: &Path) -> Level {
-        part.parent().and_then(|it| DataFolder::level_in(it).ok()).unwrap_or(Level::FIRST)
+    /// The same for the folder of a store, which goes by the very marker that keeps earlier releases out.
+    #[cfg(feature = "store")]
+    pub(crate) fn level_around(store: &Path) -> Level {
+        store.parent().and_then(|it| DataFolder::level_in(it).ok()).unwrap_or(Level::FIRST)
     }
 
     /// Comes before anything of that level is written.

@@ -4,7 +4,6 @@ mod appender;
 mod folder;
 mod format;
 mod gist;
-mod packing;
 mod replay;
 mod writer;
 

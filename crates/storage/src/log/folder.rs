@@ -15,10 +15,10 @@ use rustix::io::Errno;
 
 use super::appender::Appender;
 use super::format::{
-    Group, MAGIC, Place, SEGMENT_HEADER_BYTES, Salt, SegmentHeader, decode_checked, encode_checked,
+    Group, MAGIC, Place, SEGMENT_HEADER_BYTES, Salt, SegmentHeader, VERSION, decode_checked,
+    encode_checked,
 };
-use super::packing::{Packer, Version};
-use crate::{DataFolder, directory};
+use crate::directory;
 
 const FIRST: &str = "first";
 const SYNCED: &str = "synced";
@@ -48,7 +48,6 @@ pub fn segment_bytes(number: u64) -> u64 {
 pub struct Segment {
     pub number: u64,
     pub salt: Salt,
-    pub version: Version,
 }
 
 #[derive(Clone)]
@@ -161,8 +160,7 @@ impl Folder {
         directory::sync(&self.0)?;
         let (file, segment) = begin_segment(&unfinished, number)?;
         let offset = SEGMENT_HEADER_BYTES as u64;
-        let bytes =
-            group.pack(offset, &mut Packer::new(segment.version))?.finish(segment.salt, false)?;
+        let bytes = group.pack(offset)?.finish(segment.salt, false)?;
         file.write_all_at(bytes, offset)?;
         self.forget_synced()?;
         file.sync_all()?;
@@ -204,11 +202,9 @@ fn begin_segment(path: &Path, number: u64) -> io::Result<(File, Segment)> {
         // It is only a precaution, so the log does without it if it is refused.
         let _ = fallocate(&file, FallocateFlags::KEEP_SIZE, 0, LARGEST_SEGMENT_BYTES);
     }
-    let version = Version::at(DataFolder::level_around(path.parent().unwrap_or(path)));
-    let salt = rand::random();
-    let header = SegmentHeader { magic: MAGIC, version: version as u32, number, salt };
+    let header = SegmentHeader { magic: MAGIC, version: VERSION, number, salt: rand::random() };
     file.write_all_at(&encode_checked(&header), 0)?;
-    Ok((file, Segment { number, salt, version }))
+    Ok((file, Segment { number, salt: header.salt }))
 }
 
 /// Sets the blocks for `bytes` aside, if the file system can. It gives up none that a later segment could use.

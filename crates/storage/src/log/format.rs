@@ -3,7 +3,7 @@
 //! ```text
 //! segment = checked(magic, version, number, salt) group* filler
 //! group   = checked(salt, length of what is packed, newest epoch, is last, packed, zeros)
-//! packed  = record*, compressed as the segment's version says
+//! packed  = length of the records, one LZ4 block of record*
 //! record  = length, bytes
 //! ```
 //!
@@ -16,10 +16,10 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::Epoch;
-
-use super::packing::{Packer, Unpacker, most_packed_bytes};
+use lz4_flex::block::{compress_into, decompress, get_maximum_output_size};
 
 pub const MAGIC: [u8; 8] = *b"LDGRVOTE";
+pub const VERSION: u32 = 3;
 
 /// Direct writes must be of whole blocks, from aligned memory. This size suits every disk.
 pub const BLOCK_BYTES: usize = 4 << 10;
@@ -60,7 +60,7 @@ impl GroupHeader {
     /// The length of the whole group at `offset`, unless it is more than a group can be.
     pub fn group_bytes(&self, offset: u64) -> Option<usize> {
         let packed_bytes = self.packed_bytes as usize;
-        (packed_bytes <= most_packed_bytes(MOST_RECORDS_BYTES))
+        (packed_bytes <= LENGTH_BYTES + get_maximum_output_size(MOST_RECORDS_BYTES))
             .then(|| group_bytes(offset, packed_bytes))
     }
 }
@@ -96,9 +96,12 @@ fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
 }
 
 /// The records of a group end to end, if it is whole.
-pub fn unpack(header: &GroupHeader, group: &[u8], unpacker: &mut Unpacker) -> Option<Vec<u8>> {
+pub fn unpack(header: &GroupHeader, group: &[u8]) -> Option<Vec<u8>> {
     let packed = strip_checksum(group)?.get(GROUP_HEADER_BYTES..)?;
-    unpacker.unpack(packed.get(..header.packed_bytes as usize)?, MOST_RECORDS_BYTES)
+    let (length, block) = packed.get(..header.packed_bytes as usize)?.split_first_chunk()?;
+    let length =
+        Some(u32::from_le_bytes(*length) as usize).filter(|it| *it <= MOST_RECORDS_BYTES)?;
+    decompress(block, length).ok()
 }
 
 pub fn records(mut rest: &[u8]) -> Option<Vec<&[u8]>> {
@@ -164,12 +167,17 @@ impl Group {
     }
 
     /// For a group that is to begin at `offset`.
-    pub fn pack(&mut self, offset: u64, packer: &mut Packer) -> io::Result<Packed<'_>> {
-        let most = group_bytes(offset, most_packed_bytes(self.records.len()));
+    pub fn pack(&mut self, offset: u64) -> io::Result<Packed<'_>> {
+        const BLOCK_AT: usize = GROUP_HEADER_BYTES + LENGTH_BYTES;
+        let most = group_bytes(offset, LENGTH_BYTES + get_maximum_output_size(self.records.len()));
         self.room.resize(most.max(self.room.len()), 0);
-        let packed_bytes = packer.pack(&self.records, &mut self.room[GROUP_HEADER_BYTES..])?;
+        let length = (self.records.len() as u32).to_le_bytes();
+        self.room[GROUP_HEADER_BYTES..BLOCK_AT].copy_from_slice(&length);
+        let block_bytes =
+            compress_into(&self.records, &mut self.room[BLOCK_AT..]).map_err(io::Error::other)?;
+        let packed_bytes = LENGTH_BYTES + block_bytes;
         let bytes = &mut self.room[..group_bytes(offset, packed_bytes)];
-        bytes[GROUP_HEADER_BYTES + packed_bytes..].fill(0);
+        bytes[BLOCK_AT + block_bytes..].fill(0);
         Ok(Packed { bytes, packed_bytes, newest: self.newest })
     }
 

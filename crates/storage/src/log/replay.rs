@@ -15,9 +15,8 @@ use rustix::fs::{Advice, fadvise};
 use super::folder::{Folder, Segment, segment_bytes};
 use super::format::{
     GROUP_HEADER_BYTES, GroupHeader, MAGIC, Place, SEGMENT_HEADER_BYTES, Salt, SegmentHeader,
-    decode_checked, records, unpack,
+    VERSION, decode_checked, records, unpack,
 };
-use super::packing::{Unpacker, Version};
 use super::writer::Tail;
 
 const READ_BYTES: usize = 256 << 10;
@@ -85,26 +84,25 @@ fn open_segment(folder: &Folder, number: u64) -> Result<(File, Segment), Stop> {
         .flatten()
         .filter(|header| header.magic == MAGIC && header.number == number)
         .ok_or_else(|| damage(number, "has a bad header"))?;
-    let Some(version) = Version::numbered(header.version) else {
-        let message =
-            format!("the vote log has format {}, which this build does not know", header.version);
+    if header.version != VERSION {
+        let message = format!("the vote log has format {}, not {VERSION}", header.version);
         return Err(io::Error::new(io::ErrorKind::Unsupported, message).into());
-    };
+    }
     if file.metadata()?.len() < segment_bytes(number) {
         return Err(damage(number, "is cut short"));
     }
-    Ok((file, Segment { number, salt: header.salt, version }))
+    Ok((file, Segment { number, salt: header.salt }))
 }
 
 /// Moves `tail` past each whole group. Says whether one of them was the segment's last.
 fn replay_segment(file: &File, tail: &mut Tail, visit: &mut impl FnMut(&[u8])) -> io::Result<bool> {
     let mut reader = BufReader::with_capacity(READ_BYTES, file);
-    let (mut group, mut unpacker) = (Vec::new(), Unpacker::new(tail.segment.version));
+    let mut group = Vec::new();
     loop {
         let Some(header) = read_group(&mut reader, tail, &mut group)? else {
             return Ok(false);
         };
-        let unpacked = unpack(&header, &group, &mut unpacker);
+        let unpacked = unpack(&header, &group);
         let Some(records) = unpacked.as_deref().and_then(records) else { return Ok(false) };
         for record in records {
             tail.gist.note(record)?;

@@ -13,7 +13,6 @@ use super::appender::Appender;
 use super::folder::{Folder, Segment, segment_bytes};
 use super::format::{Group, Place, SEGMENT_HEADER_BYTES, encode_checked};
 use super::gist::Gist;
-use super::packing::Packer;
 
 /// The segment that takes the next group.
 pub struct Tail {
@@ -21,14 +20,12 @@ pub struct Tail {
     pub offset: u64,
     pub newest: Epoch,
     pub gist: Gist,
-    /// Only if all that it has packed is durable in this segment. The next group may refer to any of that.
-    packer: Option<Packer>,
 }
 
 impl Tail {
     pub fn new(segment: Segment) -> Tail {
         let gist = Gist::of_segment(segment.number);
-        Tail { segment, offset: SEGMENT_HEADER_BYTES as u64, newest: Epoch(0), gist, packer: None }
+        Tail { segment, offset: SEGMENT_HEADER_BYTES as u64, newest: Epoch(0), gist }
     }
 
     pub fn end(&self) -> Place {
@@ -82,9 +79,7 @@ impl Writer {
             return Ok(());
         }
         self.collect_chore()?;
-        let tail = &mut self.tail;
-        let mut packer = tail.packer.take().unwrap_or_else(|| Packer::new(tail.segment.version));
-        let group = self.group.pack(tail.offset, &mut packer)?;
+        let (group, tail) = (self.group.pack(self.tail.offset)?, &mut self.tail);
         let end = tail.offset + group.finished_bytes();
         // Roll while another group like this one would still fit, so that the file seldom grows.
         // If the next segment is not ready, growing is still better than waiting for it.
@@ -99,7 +94,7 @@ impl Writer {
 
         let bytes = group.finish(tail.segment.salt, next.is_some())?;
         self.appender.append(bytes)?;
-        (tail.offset, tail.packer) = (end, Some(packer));
+        tail.offset = end;
         self.group.reset();
         self.note_synced()?;
 
@@ -115,7 +110,6 @@ impl Writer {
 
     fn rewrite_tail(&mut self) -> io::Result<()> {
         let tail = &mut self.tail;
-        tail.packer = None;
         let group = tail.gist.group(tail.newest);
         (tail.segment, tail.offset) = self.folder.rewrite(tail.segment.number, group)?;
         self.appender = self.folder.append_at(tail.end())?;

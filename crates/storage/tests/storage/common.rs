@@ -2,41 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::Level;
 use tempfile::TempDir;
-
-/// A directory for a log or a store, within a data folder.
-pub struct Scratch {
-    data: TempDir,
-    path: PathBuf,
-}
-
-impl Scratch {
-    pub fn at(level: Level) -> Scratch {
-        let data = TempDir::new().unwrap();
-        let scratch = Scratch { path: data.path().join("part"), data };
-        fs::create_dir(&scratch).unwrap();
-        scratch.raise_to(level);
-        scratch
-    }
-
-    pub fn raise_to(&self, level: Level) {
-        fs::write(self.data.path().join(format!("level-{}", level.0)), "").unwrap();
-    }
-
-    pub fn path(&self) -> &Path {
-        &self.path
-    }
-}
-
-impl AsRef<Path> for Scratch {
-    fn as_ref(&self) -> &Path {
-        &self.path
-    }
-}
 
 /// The files of one directory, by name.
 #[derive(Clone, PartialEq)]
@@ -53,16 +22,9 @@ impl Image {
     }
 
     pub fn restore(&self) -> TempDir {
-        self.write_into(TempDir::new().unwrap())
-    }
-
-    pub fn restore_at(&self, level: Level) -> Scratch {
-        self.write_into(Scratch::at(level))
-    }
-
-    fn write_into<D: AsRef<Path>>(&self, directory: D) -> D {
+        let directory = TempDir::new().unwrap();
         for (name, bytes) in &self.0 {
-            fs::write(directory.as_ref().join(name), bytes).unwrap();
+            fs::write(directory.path().join(name), bytes).unwrap();
         }
         directory
     }

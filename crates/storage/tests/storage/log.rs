@@ -1,4 +1,4 @@
-//! The vote log, on disks that crash and rot. These tests run once in each of its two formats.
+//! The vote log, on disks that crash and rot.
 
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -14,9 +14,9 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use tempfile::TempDir;
 
-use super::LEVEL;
-use crate::common::{Image, Scratch, eventually};
+use crate::common::{Image, eventually};
 
 /// Record `number` is also of epoch `number`. It does not compress, so it takes its size on the disk.
 fn record(number: u64, bytes: usize) -> Vec<u8> {
@@ -78,7 +78,7 @@ fn synced(note: &[u8]) -> (u64, usize) {
 
 /// What opening makes of an image. It must change nothing, so that a second look agrees.
 fn judge(image: &Image) -> (Condition, Range<u64>) {
-    let directory = image.restore_at(LEVEL);
+    let directory = image.restore();
     let Opened { condition, records, .. } = open(directory.path());
     let after = Image::take(directory.path());
     assert!(image.0.iter().all(|(name, bytes)| after.0[name] == *bytes));
@@ -89,7 +89,7 @@ fn judge(image: &Image) -> (Condition, Range<u64>) {
 
 /// A log that reaches into segment 2, with its records.
 static SAMPLE: LazyLock<(Image, Range<u64>)> = LazyLock::new(|| {
-    let directory = Scratch::at(LEVEL);
+    let directory = TempDir::new().unwrap();
     let mut opened = open(directory.path());
     opened.write_into_segment(directory.path(), 2);
     (0..5).for_each(|_| opened.write(5_000));
@@ -114,7 +114,7 @@ fn what_was_synced_comes_back_across_segments() {
 
 #[test]
 fn what_the_records_of_one_sync_repeat_is_written_once() {
-    let (directory, repeated) = (Scratch::at(LEVEL), record(0, 1_000));
+    let (directory, repeated) = (TempDir::new().unwrap(), record(0, 1_000));
     let mut log = open(directory.path()).log;
     (0..100).for_each(|_| log.append(Epoch(1), &repeated).unwrap());
     log.sync().unwrap();
@@ -166,7 +166,7 @@ fn pruning_drops_only_old_records_and_the_start_stays_guarded() {
     // Segment 2 holds the sample's last 6 records.
     let last_of_segment_1 = SAMPLE.1.end - 7;
     for (through, first) in [(last_of_segment_1 - 1, 1), (last_of_segment_1, 2)] {
-        let directory = SAMPLE.0.restore_at(LEVEL);
+        let directory = SAMPLE.0.restore();
         open(directory.path()).log.prune(Epoch(through)).unwrap();
         let image = Image::take(directory.path());
         let (condition, records) = judge(&image);
@@ -187,7 +187,7 @@ fn pruning_drops_only_old_records_and_the_start_stays_guarded() {
 
 #[test]
 fn one_new_record_keeps_its_segment_and_all_after_it() {
-    let directory = Scratch::at(LEVEL);
+    let directory = TempDir::new().unwrap();
     let mut opened = open(directory.path());
     opened.log.append(Epoch(u64::MAX), &record(0, 8)).unwrap();
     opened.records.end += 1;
@@ -203,7 +203,7 @@ fn one_new_record_keeps_its_segment_and_all_after_it() {
 
 #[test]
 fn a_recycled_segment_never_gives_back_its_old_records() {
-    let directory = SAMPLE.0.restore_at(LEVEL);
+    let directory = SAMPLE.0.restore();
     let inode = |number| fs::metadata(directory.path().join(segment(number))).unwrap().ino();
     let old = [inode(0), inode(1)];
     let mut opened = open(directory.path());
@@ -217,13 +217,13 @@ fn a_recycled_segment_never_gives_back_its_old_records() {
 
 /// A log whose seals are held up, and all that it was given: hard states, and a vote after each hundredth.
 struct Idle {
-    directory: Scratch,
+    directory: TempDir,
     log: VoteLog,
     written: Vec<Vec<u8>>,
 }
 
 impl Idle {
-    fn open(directory: Scratch, written: Vec<Vec<u8>>) -> Idle {
+    fn open(directory: TempDir, written: Vec<Vec<u8>>) -> Idle {
         Idle { log: VoteLog::open(&directory, |_| {}).unwrap().0, directory, written }
     }
 
@@ -268,14 +268,13 @@ fn without_outdated_states(mut records: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
 
 fn replayed(image: &Image) -> (Condition, Vec<Vec<u8>>) {
     let mut records = Vec::new();
-    let condition =
-        VoteLog::read(image.restore_at(LEVEL).path(), |it| records.push(it.to_vec())).unwrap();
+    let condition = VoteLog::read(image.restore().path(), |it| records.push(it.to_vec())).unwrap();
     (condition, without_outdated_states(records))
 }
 
 #[test]
 fn a_log_that_cannot_be_pruned_keeps_its_votes_and_does_not_grow_with_hard_states() {
-    let (mut directory, mut written) = (Scratch::at(LEVEL), Vec::new());
+    let (mut directory, mut written) = (TempDir::new().unwrap(), Vec::new());
     for _ in 0..3 {
         let mut idle = Idle::open(directory, written);
         (0..2).for_each(|_| drop(idle.pulse_until_rewritten()));
@@ -291,7 +290,7 @@ fn a_log_that_cannot_be_pruned_keeps_its_votes_and_does_not_grow_with_hard_state
 
 #[test]
 fn a_crash_at_any_step_of_rewriting_a_segment_loses_nothing() {
-    let mut idle = Idle::open(Scratch::at(LEVEL), Vec::new());
+    let mut idle = Idle::open(TempDir::new().unwrap(), Vec::new());
     let old = idle.pulse_until_rewritten();
     drop(idle.log);
     let mut replaced = Image::take(idle.directory.path());
@@ -301,7 +300,7 @@ fn a_crash_at_any_step_of_rewriting_a_segment_loses_nothing() {
     unfinished.0.insert("unfinished".into(), new);
 
     for image in [unfinished, replaced] {
-        let mut again = Idle::open(image.restore_at(LEVEL), idle.written.clone());
+        let mut again = Idle::open(image.restore(), idle.written.clone());
         again.pulse_until_rewritten();
         drop(again.log);
         let expected = (Intact, without_outdated_states(again.written));
@@ -311,7 +310,7 @@ fn a_crash_at_any_step_of_rewriting_a_segment_loses_nothing() {
 
 #[test]
 fn large_records_fit_and_unsynced_ones_do_not_pile_up_in_memory() {
-    let directory = Scratch::at(LEVEL);
+    let directory = TempDir::new().unwrap();
     let mut opened = open(directory.path());
     opened.append(10 << 20);
     (0..9).for_each(|_| opened.append(1 << 20));
@@ -325,7 +324,7 @@ fn large_records_fit_and_unsynced_ones_do_not_pile_up_in_memory() {
 fn a_damaged_log_takes_nothing_until_it_is_cleared() {
     let mut image = SAMPLE.0.clone();
     image.0.remove(&segment(2));
-    let directory = image.restore_at(LEVEL);
+    let directory = image.restore();
     let mut opened = open(directory.path());
     assert!(opened.log.append(Epoch(1), b"vote").is_err());
     opened.log.clear().unwrap();
@@ -347,7 +346,7 @@ fn clearing_does_not_believe_the_notes_of_a_damaged_log() {
     for (name, bytes) in [("first", 8), ("synced", 16)] {
         let mut note = vec![0xff; bytes];
         note.extend(crc32fast::hash(&note).to_le_bytes());
-        let directory = Image([(name.into(), note)].into()).restore_at(LEVEL);
+        let directory = Image([(name.into(), note)].into()).restore();
         let mut opened = open(directory.path());
         assert_eq!(opened.condition, Damaged);
         opened.log.clear().unwrap();
@@ -359,7 +358,7 @@ fn clearing_does_not_believe_the_notes_of_a_damaged_log() {
 #[test]
 fn a_crash_while_the_log_is_first_made_leaves_an_empty_log() {
     let image = Image([("unfinished".into(), vec![7; 5_000])].into());
-    let directory = image.restore_at(LEVEL);
+    let directory = image.restore();
     open(directory.path()).write(100);
     assert_eq!(judge(&Image::take(directory.path())), (Intact, 0..1));
 }
@@ -368,16 +367,16 @@ fn a_crash_while_the_log_is_first_made_leaves_an_empty_log() {
 fn a_newer_format_is_refused_rather_than_called_damaged() {
     let mut image = SAMPLE.0.clone();
     let header = image.file(&segment(0));
-    header[8] = 5;
+    header[8] += 1;
     let checksum = crc32fast::hash(&header[..28]);
     header[28..32].copy_from_slice(&checksum.to_le_bytes());
-    let error = VoteLog::open(image.restore_at(LEVEL), |_| {}).err().unwrap();
+    let error = VoteLog::open(image.restore(), |_| {}).err().unwrap();
     assert_eq!(error.kind(), io::ErrorKind::Unsupported);
 }
 
 #[test]
 fn only_one_process_has_the_log_at_a_time() {
-    let directory = Scratch::at(LEVEL);
+    let directory = TempDir::new().unwrap();
     let _first = open(directory.path());
     assert!(VoteLog::open(directory.path(), |_| {}).is_err());
 }
@@ -408,7 +407,7 @@ proptest! {
         last in prop::collection::vec(0..90_000usize, 1..4),
         landed in prop::collection::vec(prop::bool::weighted(0.7), 1..9),
     ) {
-        let directory = Scratch::at(LEVEL);
+        let directory = TempDir::new().unwrap();
         let mut opened = open(directory.path());
         for (bytes, prune) in earlier {
             if prune {
@@ -421,7 +420,7 @@ proptest! {
         opened.log.sync().unwrap();
         drop(opened.log);
 
-        let directory = tear(&before, Image::take(directory.path()), &landed).restore_at(LEVEL);
+        let directory = tear(&before, Image::take(directory.path()), &landed).restore();
         let mut recovered = open(directory.path());
         prop_assert_eq!(recovered.condition, Intact);
         prop_assert!([promised, opened.records.end].contains(&recovered.records.end));

@@ -64,6 +64,30 @@ fn assert_damaged(result: Result<(), StoreError>) {
 }
 
 #[test]
+fn history_is_compressed_only_from_level_3_and_reads_the_same() {
+    const ROW_BYTES: usize = 100_000;
+    let data = TempDir::new().unwrap();
+    let directory = data.path().join("store");
+    let blob_bytes = || {
+        let image = Image::take(&directory);
+        image.names(".blob").iter().map(|name| image.0[name].len()).sum::<usize>()
+    };
+    let rows = [b"h1", b"h2"].map(|key| (key.to_vec(), vec![key[1]; ROW_BYTES]));
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
+    for (level, (key, value)) in (2..).zip(rows.clone()) {
+        fs::write(data.path().join(format!("level-{level}")), "").unwrap();
+        store.write(vec![put(key, value)]);
+        make_durable(&mut store, level);
+        assert_eq!(blob_bytes() / ROW_BYTES, 1, "the first row is whole, and the second is not");
+    }
+    drop(store);
+
+    let store = RocksStore::open(&directory, row_key()).unwrap();
+    assert!(everything(&store) == rows);
+    assert!(rows.iter().all(|(key, value)| store.get(None, key).as_ref() == Some(value)));
+}
+
+#[test]
 fn what_is_durable_survives_a_crash_and_later_batches_go_whole() {
     let directory = TempDir::new().unwrap();
     let mut store = RocksStore::open(&directory, row_key()).unwrap();
