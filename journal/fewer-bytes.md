@@ -26,7 +26,7 @@ compress the history too, and each figure follows its control's.
 | | KB for a transaction | compression's share of all processor time |
 |---|---|---|
 | Zstandard at level −4, with 1 MB | 36.7 → 31.0; 34.5 → 31.1; 35.1 → 32.5 | 1.2 → 3.6% |
-| linked LZ4 blocks, on a later base with longer ticks | 31.4 → 32.4; 30.5 → 26.2 | 1.35 → 1.92%; 1.39 → 1.89% |
+| linked LZ4 blocks, on a later base with longer ticks | 31.4 → 32.4; 30.5 → 26.2; 34.6 → 31.2 | 1.35 to 1.39 → 1.89 to 1.96% |
 
 Runs of 20 s differ by several KB, by where the last flush falls, so the first table is the better guide to the bytes. On 16 shards
 it gives about 3.6 KB for Zstandard and 2.3 for linked blocks, and less as ticks grow longer. Neither reaches 30.
