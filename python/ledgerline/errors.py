@@ -11,11 +11,31 @@ class Error(Exception):
 
 
 class Conflict(Error):
-    """Other transactions got in the way until the time was up. It is safe to try again."""
+    """Other transactions got in the way until the time was up. It is safe to try again.
+
+    `key` is the contended key, or the prefix of a scan, if one can be singled out.
+    """
+
+    def __init__(self, message: str = "", key: str | None = None) -> None:
+        super().__init__(message, key)
+        self.key = key
 
 
 class Denied(Error):
-    """It breaks a limit or a table's rules. Trying again will not help."""
+    """It breaks a limit or a table's rules. Trying again will not help.
+
+    `key`, `field` and `rule` say where, as far as each applies.
+    """
+
+    def __init__(
+        self,
+        message: str = "",
+        key: str | None = None,
+        field: str | None = None,
+        rule: str | None = None,
+    ) -> None:
+        super().__init__(message, key, field, rule)
+        self.key, self.field, self.rule = key, field, rule
 
 
 class Unavailable(Error):

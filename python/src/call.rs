@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, Stream, StreamExt};
+use ledgerline_client::Explanation;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -61,7 +62,9 @@ impl Call {
         runtime: Runtime,
         results: impl Stream<Item = Result<Reply, Failure>> + Send + 'static,
     ) -> Call {
-        Call { runtime, results: Mutex::new(results.boxed()) }
+        let (explanation, mut results) = (Explanation::default(), results.boxed());
+        let watched = stream::poll_fn(move |cx| explanation.within(|| results.poll_next_unpin(cx)));
+        Call { runtime, results: Mutex::new(watched.boxed()) }
     }
 
     fn results(&mut self) -> &mut BoxStream<'static, Result<Reply, Failure>> {

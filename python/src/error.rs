@@ -1,6 +1,6 @@
 //! From Rust's errors to the exceptions in `ledgerline.errors`.
 
-use ledgerline_client::{Error, FileError};
+use ledgerline_client::{Error, Explanation, FileError};
 use ledgerline_protocol::encode;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -38,13 +38,16 @@ impl From<PyErr> for Failure {
 impl From<Error> for Failure {
     fn from(error: Error) -> Failure {
         use exceptions::*;
-        let message = error.to_string();
+        let explanation = Explanation::current().unwrap_or_default();
+        let (message, culprit) = (explanation.describe(&error), explanation.culprit(&error));
+        let key = culprit.as_ref().and_then(|it| Some(it.key()?.to_string()));
+        let field = culprit.and_then(|it| Some(it.field?.name));
         Failure(match error {
-            Error::Conflict => Conflict::new_err(message),
-            Error::Denied(_)
-            | Error::BrokenRule { .. }
-            | Error::MayBeRepeat { .. }
-            | Error::Stranger => Denied::new_err(message),
+            Error::Conflict => Conflict::new_err((message, key)),
+            Error::BrokenRule { rule, .. } => Denied::new_err((message, key, field, rule)),
+            Error::Denied(_) | Error::MayBeRepeat { .. } | Error::Stranger => {
+                Denied::new_err((message, key, field))
+            }
             Error::AlreadyExists { key } => AlreadyExists::new_err((message, key.to_string())),
             Error::AlreadySaved { proof } => {
                 AlreadySaved::new_err((message, proof.map(|proof| Proof::from(*proof))))

@@ -9,6 +9,8 @@ use ledgerline_protocol::{
 use ledgerline_transport::Rejection;
 
 /// Why a call failed. Unless it is [`Unknown`](Error::Unknown), the call has had no effect.
+///
+/// An [`Explanation`](crate::Explanation) gives the key and the field behind a conflict or a denial.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// Other transactions got in the way until the time was up. It is safe to try again.

@@ -24,7 +24,8 @@
 //! }
 //! ```
 //!
-//! Only [`Error::Unknown`] leaves any doubt. After every other error, the call has had no effect.
+//! Only [`Error::Unknown`] leaves any doubt. After every other error, the call has had no effect. An
+//! [`Explanation`] gives the key behind a conflict or a denial.
 //!
 //! Each module uses only those below it, and a test checks the order.
 //!
@@ -73,17 +74,17 @@ pub use attempt::{
 pub use control::Window;
 pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{
-    Authorship, Change, Charter, ClockOffset, Disclosure, Entry, Epoch, Fields, Header, Health,
-    IDEMPOTENCY_TABLE, Key, KeyRange, Kind, LOADER, Level, MemberId, Op, Proof, ProofKind,
-    Proposal, Reason, Refusal, ReplicaId, Revocation, SecretKey, ShardId, Stamp, Stranded,
-    Submission, TableRow, TableTerms, Terms, Timestamp, TransactionId, Value, Verified, Violation,
-    Write, limits,
+    Authorship, BadField, Change, Charter, ClockOffset, Culprit, Disclosure, Entry, Epoch, Fields,
+    Header, Health, IDEMPOTENCY_TABLE, Key, KeyRange, Kind, LOADER, Level, MemberId, Op, Proof,
+    ProofKind, Proposal, Reason, Refusal, ReplicaId, Revocation, SecretKey, ShardId, Stamp,
+    Stranded, Submission, TableRow, TableTerms, Terms, Timestamp, TransactionId, Value, Verified,
+    Violation, Write, limits,
 };
 pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key, read_revocation};
 #[doc(hidden)]
 pub use link::{Asked, Meter};
-pub use link::{Commit, RangeRead, on_behalf_of};
+pub use link::{Attempt, Commit, Explanation, RangeRead, ReplyTime, on_behalf_of};
 pub use vault::{
     Draft, FormerRole, NotSaved, SETTLING, Vault, VaultError, decrypt_parts, past_records,
     secrecy_tables,

@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use ledgerline_client::{Error, Expiry, Header, Outage, Refusal, Violation};
-use ledgerline_gateway::json::Base64;
+use ledgerline_client::{Error, Expiry, Explanation, Header, Key, Outage, Refusal, Violation};
+use ledgerline_gateway::json::{Base64, Blame};
 use ledgerline_transport::without_keys;
 use serde::Serialize;
 
@@ -45,11 +45,19 @@ pub struct Failure {
     /// With an unknown outcome: what `ledgerline outcome` takes.
     #[serde(skip_serializing_if = "Option::is_none")]
     header: Option<Base64>,
+    #[serde(flatten)]
+    blame: Box<Blame>,
 }
 
 impl Failure {
     pub fn new(error: Exit, detail: impl Into<String>) -> Failure {
-        Failure { error, detail: detail.into(), advice: String::new(), header: None }
+        Failure {
+            error,
+            detail: detail.into(),
+            advice: String::new(),
+            header: None,
+            blame: Box::default(),
+        }
     }
 
     pub fn other(detail: impl Into<String>) -> Failure {
@@ -62,7 +70,7 @@ impl Failure {
         let header = header.map(Base64::of);
         let proof = header.as_ref().map(|it| format!(" For its proof:\n  ledgerline outcome {it}"));
         let advice = format!("Do not make the change again.{}", proof.unwrap_or_default());
-        Failure { error: Exit::Unknown, detail, advice, header }
+        Failure { advice, header, ..Failure::new(Exit::Unknown, detail) }
     }
 
     /// The same, for a command that may have saved any part of its file.
@@ -70,6 +78,10 @@ impl Failure {
         let detail = format!("some or all of it may be saved, but it cannot be printed: {error}");
         Failure::new(Exit::Unknown, detail)
             .advise("Run the same command again: it resumes, and saves nothing twice.")
+    }
+
+    pub fn about(self, key: &Key) -> Failure {
+        Failure { blame: Blame::at(key).into(), ..self }
     }
 
     pub fn is_unknown(&self) -> bool {
@@ -92,10 +104,19 @@ impl Failure {
 
     /// Keeps all of the error's context, and takes the exit code and the advice from its cause.
     pub fn of(error: &anyhow::Error) -> Failure {
-        let cause = error.downcast_ref::<Failure>().cloned();
-        let cause = cause.or_else(|| error.downcast_ref().map(Failure::of_ledger));
         let detail = without_keys(&format!("{error:#}"));
-        Failure { detail, ..cause.unwrap_or_else(|| Failure::other("")) }
+        match (error.downcast_ref::<Failure>(), error.downcast_ref::<Error>()) {
+            (Some(cause), _) => Failure { detail, ..cause.clone() },
+            (None, Some(cause)) => {
+                let culprit = Explanation::current().and_then(|it| it.culprit(cause));
+                let place = culprit.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
+                // What was typed for a key may be a secret one.
+                let shown = without_keys(&place);
+                let blame = Blame::new(cause, culprit.as_ref().filter(|_| shown == place)).into();
+                Failure { detail: detail + &shown, blame, ..Failure::of_ledger(cause) }
+            }
+            (None, None) => Failure::other(detail),
+        }
     }
 
     fn of_ledger(error: &Error) -> Failure {

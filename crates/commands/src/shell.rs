@@ -4,6 +4,7 @@
 
 mod audit;
 mod cursor_file;
+mod explain;
 mod export;
 pub mod import;
 pub mod keys;
@@ -19,8 +20,9 @@ mod watch;
 mod write;
 
 use std::process::ExitCode;
+use std::time::Instant;
 
-use ledgerline_client::worker_threads;
+use ledgerline_client::{Explanation, worker_threads};
 use tokio::runtime::Builder;
 
 use self::member::{Member, Membership};
@@ -104,13 +106,21 @@ impl<A: clap::Args> Invocation<A> {
         command: impl AsyncFnOnce(&Member, A) -> anyhow::Result<()>,
     ) -> ExitCode {
         let Invocation { arguments, membership } = self;
-        let work = async { command(&membership.connect(application).await?, arguments).await };
+        let (explanation, began) = (Explanation::default(), Instant::now());
+        let work = explanation.watch(async {
+            let member = membership.connect(application).await?;
+            let result = command(&member, arguments).await;
+            if membership.explain {
+                explain::report(&member, &explanation, began.elapsed());
+            }
+            result
+        });
         // The client has threads of its own, so that a slow pipe does not starve its connections.
         let runtime =
             Builder::new_multi_thread().worker_threads(worker_threads()).enable_all().build();
         match runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(work)) {
             Ok(()) => ExitCode::SUCCESS,
-            Err(error) => failure::report(&error, membership.json),
+            Err(error) => explanation.within(|| failure::report(&error, membership.json)),
         }
     }
 }

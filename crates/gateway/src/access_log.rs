@@ -65,7 +65,7 @@ pub struct AccessLogError(PathBuf, #[source] io::Error);
 /// What every line about one request says.
 #[derive(Serialize)]
 pub(crate) struct Visit {
-    /// It pairs a request's lines.
+    /// It pairs a request's lines, and is the answer's `X-Request-Id`.
     pub request: String,
     pub address: IpAddr,
     pub method: String,

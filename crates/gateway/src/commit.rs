@@ -180,7 +180,9 @@ pub async fn commit(
             proof.iter().for_each(|proof| note_transaction(&proof.header));
             Ok(Json(Saved::new(charter, proof.as_deref(), None)))
         }
-        Err(Failure::Ledger(error)) => Err(error.into()),
+        Err(Failure::Ledger(error)) => {
+            Err(Problem::of(error, |key| commit.writes.iter().any(|it| it.key() == key.as_str())))
+        }
         Err(Failure::Changed(key)) => {
             Err(Problem::new(ProblemType::Conflict, "it has changed since it was read").about(&key))
         }

@@ -11,7 +11,7 @@ use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
-use ledgerline_client::{Disclosure, Error, Outage, on_behalf_of};
+use ledgerline_client::{Disclosure, Error, Explanation, Outage, on_behalf_of};
 use ledgerline_protocol::PartsKey;
 
 use crate::access_log::{self, Event, Visit};
@@ -31,16 +31,23 @@ tokio::task_local! {
     static PARTS_KEY: Option<Arc<PartsKey>>;
 }
 
+/// Every answer has one, which is also in the access log. The gateway draws it, so that no caller can pass for another.
+#[derive(Clone)]
+pub struct RequestId(String);
+
+const REQUEST_ID: &str = "x-request-id";
+
 /// Runs before the body is read, so a stranger cannot make the gateway hold one.
 pub async fn admit(
     axum::extract::State((shared, scope)): axum::extract::State<(Arc<Shared>, Scope)>,
     Extension(peer): Extension<Peer>,
+    Extension(RequestId(id)): Extension<RequestId>,
     route: MatchedPath,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     let mut visit = Visit {
-        request: hex::encode(rand::random::<[u8; 8]>()),
+        request: id,
         address: peer.address.ip(),
         method: request.method().to_string(),
         route: route.as_str().into(),
@@ -55,7 +62,8 @@ pub async fn admit(
     let room = BodyRoom::new(shared.bodies.take(&caller.subject, 0)?);
     request.extensions_mut().insert(caller.clone());
     request.extensions_mut().insert(room.clone());
-    let handler = on_behalf_of(&caller.subject, next.run(request)).inspect(|_| drop(room));
+    let handler = Explanation::default().watch(next.run(request));
+    let handler = on_behalf_of(&caller.subject, handler).inspect(|_| drop(room));
     match scope {
         // It shows no data, and must go on when the log cannot.
         Scope::Monitor => Ok(holding(handler.await, permit).await),
@@ -199,9 +207,11 @@ fn result(response: &Response) -> &'static str {
 pub async fn observe(
     shared: State,
     Extension(peer): Extension<Peer>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
+    let id = hex::encode(rand::random::<[u8; 8]>());
+    request.extensions_mut().insert(RequestId(id.clone()));
     let matched = request.extensions().get::<MatchedPath>().cloned();
     let route = matched.as_ref().map_or("none", MatchedPath::as_str);
     let began = Instant::now();
@@ -213,12 +223,13 @@ pub async fn observe(
     let (code, ms) = (status.as_u16(), took.as_millis() as u64);
     // Strangers must not be able to fill this log either.
     if status.is_server_error() && peer.is_admitted() {
-        tracing::warn!(route, status = code, result, ms, "request failed");
+        tracing::warn!(request = id, route, status = code, result, ms, "request failed");
     } else {
-        tracing::debug!(route, status = code, result, ms, "request");
+        tracing::debug!(request = id, route, status = code, result, ms, "request");
     }
 
     let headers = response.headers_mut();
+    headers.insert(REQUEST_ID, id.try_into().expect("it is hexadecimal"));
     headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response

@@ -52,6 +52,7 @@ pub mod json {
     pub use crate::commit::{Saved, Write};
     pub use crate::feed::Changed;
     pub use crate::forms::{Base64, Contents, Whole, date, version};
+    pub use crate::problem::Blame;
     pub use crate::proofs::{Outcome, Verdict};
     pub use crate::reads::Item;
     pub use crate::status::{Lie, Status};

@@ -4,11 +4,12 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
-use ledgerline_client::{Error, Key, Outage, Refusal};
+use ledgerline_client::{Culprit, Error, Explanation, Key, Outage, Refusal};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::forms::Base64;
+use crate::guard::caller_may_read;
 use crate::note_transaction;
 
 pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
@@ -70,9 +71,9 @@ pub struct Problem {
     title: &'static str,
     status: u16,
     detail: String,
-    /// The key that has changed or is taken, or the prefix of the scan that has changed.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    key: Option<String>,
+    #[serde(flatten)]
+    #[schema(inline)]
+    blame: Box<Blame>,
     /// What to send to `/v1/outcome`: of the transaction whose outcome is unknown, or of the earlier
     /// one that has used the `Idempotency-Key`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -80,6 +81,36 @@ pub struct Problem {
     /// For `WWW-Authenticate`, as in RFC 6750.
     #[serde(skip)]
     challenge: Option<Box<str>>,
+}
+
+/// What a conflict or a denial is about, as far as that is known.
+#[derive(Clone, Debug, Default, Serialize, ToSchema)]
+pub struct Blame {
+    /// The key that is denied, contended, changed or taken, or the prefix of such a scan.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<String>,
+    /// The field for which that record does not fit its table.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    field: Option<String>,
+    /// The name of the table's rule that it breaks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rule: Option<String>,
+}
+
+impl Blame {
+    pub fn new(error: &Error, culprit: Option<&Culprit>) -> Blame {
+        let (key, rule) = match error {
+            Error::AlreadyExists { key } => (Some(key), None),
+            Error::BrokenRule { rule, .. } => (culprit.and_then(Culprit::key), Some(rule.clone())),
+            _ => (culprit.and_then(Culprit::key), None),
+        };
+        let field = culprit.and_then(|it| Some(it.field.as_ref()?.name.clone()));
+        Blame { key: key.map(Key::to_string), field, rule }
+    }
+
+    pub fn at(key: &Key) -> Blame {
+        Blame { key: Some(key.to_string()), ..Blame::default() }
+    }
 }
 
 fn as_uri<S: serde::Serializer>(kind: &ProblemType, serializer: S) -> Result<S::Ok, S::Error> {
@@ -90,7 +121,15 @@ impl Problem {
     pub fn new(kind: ProblemType, detail: impl Into<String>) -> Problem {
         let (title, status) = (kind.title(), kind.status().as_u16());
         let detail = detail.into();
-        Problem { kind, title, status, detail, key: None, header: None, challenge: None }
+        Problem {
+            kind,
+            title,
+            status,
+            detail,
+            blame: Box::default(),
+            header: None,
+            challenge: None,
+        }
     }
 
     pub(crate) fn with_challenge(self, challenge: String) -> Problem {
@@ -98,17 +137,24 @@ impl Problem {
     }
 
     pub(crate) fn about(self, key: &Key) -> Problem {
-        Problem { key: Some(key.to_string()), ..self }
+        Problem { blame: Blame::at(key).into(), ..self }
     }
-}
 
-impl From<Error> for Problem {
-    fn from(error: Error) -> Problem {
-        let of_type = |kind| Problem::new(kind, error.to_string());
+    /// A key can be made from what is stored, so a caller that may not read is told only of those that it `has_named`.
+    pub(crate) fn of(error: Error, has_named: impl Fn(&Key) -> bool) -> Problem {
+        let culprit = Explanation::current().and_then(|it| it.culprit(&error));
+        let culprit = culprit.filter(|it| caller_may_read() || it.keys.iter().all(&has_named));
+        let detail =
+            culprit.as_ref().map_or_else(|| error.to_string(), |it| format!("{error} ({it})"));
+        let of_type = |kind| Problem {
+            blame: Blame::new(&error, culprit.as_ref()).into(),
+            ..Problem::new(kind, &detail)
+        };
         match &error {
             Error::Conflict => of_type(ProblemType::Conflict),
-            Error::AlreadyExists { key } => of_type(ProblemType::AlreadyExists).about(key),
-            Error::AlreadySaved { .. } => of_type(ProblemType::AlreadyExists),
+            Error::AlreadyExists { .. } | Error::AlreadySaved { .. } => {
+                of_type(ProblemType::AlreadyExists)
+            }
             Error::KeyReused { proof } => {
                 let header = proof.as_ref().map(|proof| Base64::of(&proof.header));
                 Problem { header, ..of_type(ProblemType::KeyReused) }
@@ -134,6 +180,12 @@ impl From<Error> for Problem {
                 Problem { header: Some(Base64::of(header)), ..of_type(ProblemType::Unknown) }
             }
         }
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Problem {
+        Problem::of(error, |_| false)
     }
 }
 

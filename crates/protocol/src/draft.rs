@@ -1,5 +1,7 @@
 //! Turning what a transaction read and wrote into its header and parts.
 
+mod culprit;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,6 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
+pub use self::culprit::Culprit;
 use crate::limits::PART_STEPS;
 use crate::table::{Consequences, Quote, Records, Writer};
 use crate::{

@@ -64,7 +64,7 @@ pub use check::{Check, Finding, Pause};
 pub use commits::{CommitsPage, CommitsQuery, SharedCommit};
 pub use contradiction::Contradiction;
 pub use disclosure::{Disclosed, Disclosure, Excerpt};
-pub use draft::{Built, Draft, Submission};
+pub use draft::{Built, Culprit, Draft, Submission};
 pub use ed25519::Ed25519;
 pub use encoding::{DecodeError, WIRE_VERSION, decode, decode_counting, decode_stored, encode};
 pub use evidence::{Approvals, Evidence, Final, Shown};
@@ -97,8 +97,8 @@ pub use starting::{
 pub use starts::{Quorum, StartNumber, Viewpoint};
 pub use statement::{Decision, Position, Round, Signed, Statement};
 pub use table::{
-    ColumnType, Cover, CreditLine, CreditRound, FieldType, Fields, IDEMPOTENCY_TABLE, Index, Kind,
-    Layout, Location, Mistake, RuleId, Steps, TableId, TableTerms, TransferTerms,
+    BadField, ColumnType, Cover, CreditLine, CreditRound, FieldType, Fields, IDEMPOTENCY_TABLE,
+    Index, Kind, Layout, Location, Mistake, RuleId, Steps, TableId, TableTerms, TransferTerms,
 };
 pub use table_page::{Sight, TablePage, TableQuery, TableRow};
 pub use tally::Tally;

@@ -54,6 +54,15 @@ pub enum Target {
 }
 
 impl Target {
+    /// The key that it asks for, or the prefix of its range.
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Target::Key(key) | Target::Counter { key, .. } | Target::Turn { key, .. } => Some(key),
+            Target::Range { range, .. } => Some(&range.prefix),
+            Target::Changes(_) | Target::Table(_) => None,
+        }
+    }
+
     /// The shard to ask.
     pub fn shard(&self, charter: &Charter) -> Result<ShardId, Violation> {
         self.locate(charter, None).map(|(shard, _)| shard)

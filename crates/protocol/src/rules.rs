@@ -278,7 +278,7 @@ impl Item {
         }
     }
 
-    fn check(&self, location: &Location, author: &MemberTerms) -> Result<(), Violation> {
+    pub(crate) fn check(&self, location: &Location, author: &MemberTerms) -> Result<(), Violation> {
         let kind = location.kind();
         let creates =
             self.read == Some(Version::Absent) && matches!(self.write, Some(Write::Put(_)));

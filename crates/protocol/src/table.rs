@@ -23,7 +23,7 @@ pub use self::credit::{Cover, CreditLine, CreditRound};
 pub use self::declared::RuleId;
 pub(crate) use self::declared::{Consequences, Writer};
 pub(crate) use self::expression::Records;
-pub use self::fields::{FieldType, Fields};
+pub use self::fields::{BadField, FieldType, Fields};
 pub use self::index::{ColumnType, Index};
 pub use self::layout::Layout;
 pub use self::mistake::Mistake;

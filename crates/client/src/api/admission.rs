@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use ledgerline_protocol::ShardId;
+use ledgerline_protocol::{Refusal, ShardId};
 use parking_lot::Mutex;
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep};
@@ -74,7 +74,11 @@ impl Admission {
             let state = std::mem::take(&mut *admitted.state.lock());
             siding = state.siding;
             let error = error_of(&result);
-            let is_shed = error == Some(&Outage::Overloaded.into());
+            // A crowd of large reads passes the replicas' rate for one member sooner than it fills any queue.
+            let is_shed = matches!(
+                error,
+                Some(Error::Unavailable(Outage::Overloaded | Outage::Refused(Refusal::Throttled)))
+            );
             let is_unsaved = matches!(error, Some(Error::Conflict | Error::Unavailable(_)));
             turn = match (state.turn, &siding) {
                 (Some(turn), _) if is_shed && turn.may_queue_again() => turn.queue_again().await?,

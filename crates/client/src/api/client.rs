@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 use crate::attempt::Member;
 use crate::attempt::holding::Holding;
 use crate::error::{Error, Outage};
-use crate::link::{Link, Meter};
+use crate::link::{Link, Meter, ReplyTime};
 use crate::time::{TIMEOUT, now};
 
 /// One member's client. Clones share its connections and caches, and may be used concurrently.
@@ -145,6 +145,17 @@ impl Client {
     /// How many signatures this client has verified.
     pub fn verifications(&self) -> u64 {
         self.link().lanes.all().iter().map(|driver| driver.verifications()).sum()
+    }
+
+    /// Times the replicas' answers from now on, for [`slowest_replica`](Self::slowest_replica).
+    pub fn time_replies(&self) {
+        self.link().lanes.all().iter().for_each(|driver| driver.time_replies());
+    }
+
+    /// The replica that has taken the longest over any one request, since [`time_replies`](Self::time_replies).
+    pub fn slowest_replica(&self) -> Option<ReplyTime> {
+        let drivers = self.link().lanes.all().iter();
+        drivers.filter_map(|driver| driver.slowest_replica()).max_by_key(|it| it.took)
     }
 
     /// Counts this client's reads from now on, which slows them.

@@ -62,7 +62,7 @@ impl Snapshot {
     async fn entry_of_kind(&self, key: Key, counter: bool) -> Result<Entry, Error> {
         let reading = self.reading();
         self.client.link().learn_charter_by(reading.deadline).await?;
-        self.client.link().expect_counter(&key, counter)?;
+        self.client.link().require_kind(&key, counter)?;
         self.client.link().read_entry(key, &reading).await
     }
 

@@ -56,7 +56,7 @@ impl Transaction {
     /// Reads a record.
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
         let key = key.into();
-        self.client.link().expect_counter(&key, false)?;
+        self.client.link().require_kind(&key, false)?;
         let _turn = self.turn_to_read(Footprint::of_read(&key)).await?;
         match self.written(&key) {
             Some(Write::Put(value)) => return Ok(Some(value)),
@@ -95,7 +95,7 @@ impl Transaction {
         fields: &str,
     ) -> Result<bool, Error> {
         let key = key.into();
-        self.client.link().expect_counter(&key, false)?;
+        self.client.link().require_kind(&key, false)?;
         let _turn = self.turn_to_read(Footprint::of_read(&key)).await?;
         let entry = Entry::Record { stamp, value: fields.into() };
         Ok(!self.has_written(&key) && self.view.presume(key, entry))
@@ -116,7 +116,7 @@ impl Transaction {
     /// second away, and is then run again on what the counter held.
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
         let key = key.into();
-        self.client.link().expect_counter(&key, true)?;
+        self.client.link().require_kind(&key, true)?;
         let _turn = self.turn_to_read(Footprint::of_read(&key)).await?;
         let (written, committed) = (self.written(&key), total_of(&self.view.entry(key).await?));
         Ok(match written {

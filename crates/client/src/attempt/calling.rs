@@ -8,6 +8,7 @@ use ledgerline_commit::Session;
 use ledgerline_protocol::{Entry, Key, Submission, Timestamp};
 
 use super::checking::{Effect, again};
+use super::explaining::Story;
 use super::member::Member;
 use super::options::Options;
 use super::read_cache::Unconfirmed;
@@ -61,8 +62,10 @@ impl Member {
         let mut run = Run::new(self, options, None);
         let unconfirmed = Unconfirmed { cache: &self.cache, keys: run.recalled.clone() };
         run.learn_charter().await?;
+        let mut story = Story::new();
         loop {
             let view = run.begin();
+            story.begin_attempt(run.retry.attempts);
             if run.losses.needs_slot() {
                 Box::pin(run.prefetch(&view)).await;
             }
@@ -84,6 +87,7 @@ impl Member {
             if result.is_ok() {
                 view.consult(&mut rw_set).await;
             }
+            story.end_reading();
             // Or its batch would have to be copied to take it in.
             rw_set.earlier = None;
             let is_sound = result.is_ok() && rw_set.failed_write.is_none();
@@ -92,7 +96,7 @@ impl Member {
                 && run.checks_rules
                 && let Err(setback) = Box::pin(run.screen(&mut rw_set)).await
             {
-                Box::pin(run.recover(setback, &rw_set)).await?;
+                Box::pin(story.recover(&mut run, setback, &rw_set)).await?;
                 continue;
             }
             let setback = match (result, rw_set.failed_write.clone()) {
@@ -114,13 +118,14 @@ impl Member {
                 (result, failed_write) => match Box::pin(run.fail(&rw_set)).await {
                     Ok(()) => {
                         unconfirmed.confirm();
+                        failed_write.iter().for_each(|error| story.fail(&run, error, &rw_set));
                         let error = failed_write.map(E::from).or(result.err());
                         return Err(error.expect("the closure or a write has failed"));
                     }
                     Err(setback) => setback,
                 },
             };
-            Box::pin(run.recover(setback, &rw_set)).await?;
+            Box::pin(story.recover(&mut run, setback, &rw_set)).await?;
         }
     }
 

@@ -9,6 +9,7 @@ mod checking;
 mod checks;
 mod credit;
 mod doubt;
+mod explaining;
 pub mod holding;
 mod idempotency;
 mod losses;

@@ -47,6 +47,8 @@ pub(crate) struct ReadWriteSet {
     pub inherited: BTreeMap<Key, Entry>,
     /// Why a write, which has no result of its own, cannot be made.
     pub failed_write: Option<Error>,
+    /// The first key whose writes could not be made into one, and why.
+    pub unwritable: Option<(Key, Violation)>,
     /// Why a read failed. The closure may have wrapped that error in one of its own.
     pub failed_read: Option<Error>,
     pub pieces: Pieces,
@@ -124,7 +126,10 @@ impl ReadWriteSet {
         };
         match write {
             Ok(write) => drop(self.writes.insert(key, write)),
-            Err(violation) => _ = self.failed_write.get_or_insert(violation.into()),
+            Err(violation) => {
+                self.failed_write.get_or_insert(violation.into());
+                self.unwritable.get_or_insert((key, violation));
+            }
         }
     }
 

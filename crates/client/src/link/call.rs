@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use futures::FutureExt;
 use ledgerline_protocol::{Key, ShardId, Timestamp, Use};
+use parking_lot::Mutex;
 
 use super::driver::{Cargo, Ended, Start};
 use super::handle::Handle;
@@ -56,6 +57,8 @@ pub(crate) struct Call {
     has_begun: AtomicBool,
     is_retrying: AtomicBool,
     waited_for_key: AtomicBool,
+    /// The last key at which a read of its was kept waiting.
+    awaited_key: Mutex<Option<Key>>,
     may_have_priority: AtomicBool,
 }
 
@@ -71,6 +74,7 @@ impl Call {
             has_begun: has_begun.into(),
             is_retrying: false.into(),
             waited_for_key: false.into(),
+            awaited_key: Mutex::default(),
             may_have_priority: false.into(),
         })
     }
@@ -147,6 +151,18 @@ impl Call {
             let call = self.number;
             self.driver.tell(move |session| _ = session.end_priority(call));
         }
+    }
+
+    pub fn note_awaited_key(&self, key: &Key) {
+        *self.awaited_key.lock() = Some(key.clone());
+    }
+
+    pub fn take_awaited_key(&self) -> Option<Key> {
+        self.awaited_key.lock().take()
+    }
+
+    pub fn has_waited_for_key(&self) -> bool {
+        self.waited_for_key.load(Relaxed)
     }
 
     /// Whether it has been kept waiting for a key, since this was last asked.

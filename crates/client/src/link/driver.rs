@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -14,6 +14,7 @@ use ledgerline_protocol::{
     Verifier,
 };
 use ledgerline_transport::{Cadence, Endpoint, Event, Rejection};
+use parking_lot::Mutex;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 
 use super::chain::SharedChain;
 use super::clock::Clock;
+use super::reply_times::ReplyTimes;
 use crate::control::{Demand, Feedback, Limit, Permit, Shed};
 use crate::error::{Error, Outage};
 use crate::time::now;
@@ -122,6 +124,8 @@ pub(super) struct Gauges {
     pub last_tag: AtomicU64,
     /// The least time that a result has waited for its caller, since the driver last looked.
     pub lag_us: AtomicU64,
+    /// Once someone has asked for them.
+    pub reply_times: OnceLock<Mutex<ReplyTimes>>,
 }
 
 pub(super) struct Driver {
@@ -247,6 +251,9 @@ impl Driver {
         for event in self.events.drain(..) {
             match event {
                 Event::Message(Address::Replica(from), Message::Reply(reply)) => {
+                    if let Some(times) = self.gauges.reply_times.get() {
+                        times.lock().heard(from, &reply, std::time::Instant::now());
+                    }
                     self.session.receive(from, reply);
                 }
                 Event::Message(..) => {}
@@ -392,6 +399,9 @@ impl Driver {
         let sent_at = std::time::Instant::now();
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in requests {
+            if let Some(times) = self.gauges.reply_times.get() {
+                times.lock().sent(replica, &request, sent_at);
+            }
             let is_outcome = matches!(request, Request::DecideRelayed { .. });
             let deadline = patience.filter(|_| is_outcome).map(|patience| sent_at + patience);
             endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);

@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::chain::SharedChain;
 use super::clock::Clock;
 use super::driver::{Cargo, Command, Driver, Ended, Gauges, Job, Start};
+use super::reply_times::ReplyTime;
 use crate::control::Demand;
 use crate::error::{Error, Outage};
 use crate::time::{TIMEOUT, now};
@@ -35,6 +36,14 @@ impl Handle {
 
     pub fn verifications(&self) -> u64 {
         self.gauges.verifications.load(Ordering::Relaxed)
+    }
+
+    pub fn time_replies(&self) {
+        self.gauges.reply_times.get_or_init(Default::default);
+    }
+
+    pub fn slowest_replica(&self) -> Option<ReplyTime> {
+        self.gauges.reply_times.get()?.lock().slowest(std::time::Instant::now())
     }
 
     /// Nothing that has a later tag has been sent yet.

@@ -10,6 +10,7 @@ use ledgerline_protocol::{
 };
 
 use super::call::Call;
+use super::explanation::note_denied_read;
 use super::shared::Link;
 use crate::control::{Demand, Trip};
 use crate::error::{Error, Expiry, Outage};
@@ -70,17 +71,30 @@ impl Link {
         fits.then_some(()).ok_or(Violation::WrongKind.into())
     }
 
+    /// The same before a read that the caller has asked for.
+    pub fn require_kind(&self, key: &Key, counter: bool) -> Result<(), Error> {
+        self.expect_counter(key, counter).inspect_err(|error| note_denied_read(error, key))
+    }
+
     pub async fn read(
         self: &Arc<Self>,
         target: Target,
         reading: &Reading,
     ) -> Result<Answer, Error> {
-        let Some(meter) = self.meter.get() else { return self.ask(target, reading).await };
-        let is_scan = matches!(target, Target::Range { .. });
-        Box::pin(meter.count(is_scan, self.ask(target, reading))).await
+        let (key, is_scan) = (target.key().cloned(), matches!(target, Target::Range { .. }));
+        let answer = match self.meter.get() {
+            None => self.ask(target, key.as_ref(), reading).await,
+            Some(it) => Box::pin(it.count(is_scan, self.ask(target, key.as_ref(), reading))).await,
+        };
+        answer.inspect_err(|error| key.iter().for_each(|key| note_denied_read(error, key)))
     }
 
-    async fn ask(self: &Arc<Self>, target: Target, reading: &Reading) -> Result<Answer, Error> {
+    async fn ask(
+        self: &Arc<Self>,
+        target: Target,
+        key: Option<&Key>,
+        reading: &Reading,
+    ) -> Result<Answer, Error> {
         let Reading { breadth, at, deadline, .. } = *reading;
         self.learn_charter_by(deadline).await?;
         in_time(deadline)?;
@@ -97,6 +111,12 @@ impl Link {
         let took = self.clock.offset().to_theirs(ended.at).since(asked_at);
         if took >= Priority::due_after(self.charter().timing()) {
             reading.call.iter().for_each(|call| call.note_priority());
+        }
+        if let Some((call, key)) = reading.call.as_ref().zip(key)
+            && (ended.waited_for_key
+                || matches!(ended.done, Ok(Done::Read(Err(ReadError::Contended)))))
+        {
+            call.note_awaited_key(key);
         }
         match ended.done? {
             Done::Read(Err(ReadError::Refused(Refusal::NotKept))) if at.is_some() => {

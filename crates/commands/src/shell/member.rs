@@ -47,6 +47,10 @@ pub struct Membership {
     /// Print one JSON object a line, errors included.
     #[arg(long, global = true)]
     pub json: bool,
+
+    /// Print to standard error each attempt, the time of its phases, and the slowest replica.
+    #[arg(long, global = true)]
+    pub explain: bool,
 }
 
 impl Membership {
@@ -65,6 +69,9 @@ impl Membership {
         })?;
         let client = Client::connect_speaking(crate::levels::spoken(), charter, &key).await?;
         client.keep_charter_in(&self.charter);
+        if self.explain {
+            client.time_replies();
+        }
         if self.member.is_some() && client.name() != name {
             let failure = Failure::other(format!("the key is {}'s, not {name}'s", client.name()));
             return Err(failure.advise("Leave out --as, or --key and LEDGERLINE_KEY.").into());

@@ -130,7 +130,8 @@ async fn perform(transaction: Transaction, steps: &[Step]) -> anyhow::Result<Vec
             Action::Get => found.push((key.clone(), transaction.entry(key.clone()).await?)),
             Action::Expect(expected) => {
                 if version(transaction.entry(key.clone()).await?.version()) != *expected {
-                    let changed = Failure::new(Exit::Conflict, format!("{key} has changed"));
+                    let changed =
+                        Failure::new(Exit::Conflict, format!("{key} has changed")).about(key);
                     return Err(changed.advise("Nothing was written. Read it again.").into());
                 }
             }

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::credit::Credit;
 use super::expression::{Expression, Operator, Records, Subject, Template, Term};
-use super::fields::{FieldType, Texts};
+use super::fields::{BadField, FieldType, Texts};
 use super::index::Written;
 use super::mistake::at;
 use super::parse::Names;
@@ -27,11 +27,15 @@ pub(super) struct Rule {
     pub condition: Expression,
 }
 
+impl RuleId {
+    pub fn of(table: &str, name: &str) -> RuleId {
+        RuleId(Hasher::new("rule").with(table).with(name).finish().0.as_chunks().0[0])
+    }
+}
+
 impl Rule {
     fn new(table: &Table, name: &str, condition: Expression) -> Rule {
-        let id =
-            RuleId(Hasher::new("rule").with(&table.name).with(name).finish().0.as_chunks().0[0]);
-        Rule { id, name: name.to_owned(), condition }
+        Rule { id: RuleId::of(&table.name, name), name: name.to_owned(), condition }
     }
 }
 
@@ -426,6 +430,14 @@ impl Location<'_> {
         !self.table.is_all_body(value)
             && self.fields_of_line(line.0, written, charter).0.is_empty()
             && line.as_declared(&self.table.fields).is_some()
+    }
+
+    pub(crate) fn bad_field(&self, value: &[u8]) -> Option<BadField> {
+        self.fields_of(value)?.bad_field(&self.table.fields)
+    }
+
+    pub(crate) fn needs_transfer(&self) -> bool {
+        self.table.declared.transfer.is_some()
     }
 
     pub(crate) fn has_fields(&self) -> bool {

@@ -80,6 +80,33 @@ impl<'a> Fields<'a> {
         let is_whole = declared.iter().zip(&texts).all(|(it, text)| it.optional || text.is_some());
         is_whole.then_some(texts)
     }
+
+    /// The first field for which it is not [as declared](Self::as_declared).
+    pub(crate) fn bad_field(self, declared: &[Field]) -> Option<BadField> {
+        let bad = |name: &str, problem: String| Some(BadField { name: name.into(), problem });
+        for Field { name, of, optional } in declared {
+            match self.each().filter_map(|field| named(field, name)).take(2).collect::<Vec<_>>()[..]
+            {
+                [] if !optional => return bad(name, "is missing".into()),
+                [text] if !of.fits(text) => return bad(name, format!("must be {of}")),
+                [_, _] => return bad(name, "is given twice".into()),
+                _ => {}
+            }
+        }
+        // Whatever does not look like a field may be a patient's data.
+        let mut names = self.each().filter_map(|field| Some(field.split_once('=')?.0));
+        let name = names.find(|name| declared.iter().all(|it| it.name != *name))?;
+        let is_name = name.len() <= limits::NAME_BYTES && crate::charter::is_name(name);
+        bad(name, "is not in its table".into()).filter(|_| is_name)
+    }
+}
+
+/// A field for which a record does not fit its table. It holds nothing of the field's value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("whose field `{name}` {problem}")]
+pub struct BadField {
+    pub name: String,
+    problem: String,
 }
 
 /// The fields of one record, in the order in which its table declares them.
@@ -190,6 +217,18 @@ pub enum FieldType {
     OneOf(Vec<String>),
     /// One or more numbers, words or choices, with commas between them.
     List(Box<FieldType>),
+}
+
+impl fmt::Display for FieldType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            FieldType::Number => write!(formatter, "a whole number with no sign or leading 0"),
+            FieldType::Word => write!(formatter, "a word of visible ASCII, without `/` or `,`"),
+            FieldType::Prices => write!(formatter, "prices as in `a:12,b:7`, with each code once"),
+            FieldType::OneOf(choices) => write!(formatter, "one of {}", choices.join(" | ")),
+            FieldType::List(of) => write!(formatter, "a list with commas, and each entry {of}"),
+        }
+    }
 }
 
 impl FieldType {

@@ -4,6 +4,7 @@ mod batches;
 mod changing;
 mod clocks;
 mod errors;
+mod explaining;
 mod following;
 mod idempotency;
 mod isolation;

@@ -4,6 +4,7 @@ mod access;
 mod console;
 mod contract;
 mod errors;
+mod explaining;
 mod hostile;
 mod monitoring;
 mod older_charter;

@@ -1,6 +1,7 @@
 //! The member's commands, as a script would run them. The guide's examples cover the plain cases.
 
 mod bulk;
+mod explaining;
 mod failures;
 mod interruptions;
 mod keeping;
