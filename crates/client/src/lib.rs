@@ -75,8 +75,8 @@ pub use control::Window;
 pub use error::{Error, Expiry, Outage};
 pub use ledgerline_protocol::{
     Authorship, BadField, Change, Charter, ClockOffset, Culprit, Disclosure, Entry, Epoch, Fields,
-    Header, Health, IDEMPOTENCY_TABLE, Key, KeyRange, Kind, LOADER, Level, MemberId, Op, Proof,
-    ProofKind, Proposal, Reason, Refusal, ReplicaId, Revocation, SecretKey, ShardId, Stamp,
+    Header, Health, IDEMPOTENCY_TABLE, Key, KeyRange, Kind, LOADER, Level, Load, MemberId, Op,
+    Proof, ProofKind, Proposal, Reason, Refusal, ReplicaId, Revocation, SecretKey, ShardId, Stamp,
     Stranded, Submission, TableRow, TableTerms, Terms, Timestamp, TransactionId, Value, Verified,
     Violation, Write, limits,
 };

@@ -70,6 +70,12 @@ struct Shard {
     seals_stopped: bool,
     /// The oldest few transactions that hold them up.
     stranded: Vec<Stranded>,
+    /// The transactions that have lately reached it. This and the next two are the median of what its replicas say.
+    transactions_per_s: Option<u64>,
+    /// For how much of the time their voting threads were at work.
+    busy_percent: Option<u64>,
+    /// What is left of their disks for new data.
+    room_bytes: Option<u64>,
     replicas: Vec<Replica>,
 }
 
@@ -157,6 +163,7 @@ fn shard(charter: &Charter, status: &ShardStatus) -> Shard {
         transaction: it.header.id().to_string(),
         waits_for: it.awaited.iter().map(ToString::to_string).collect(),
     });
+    let load = status.load();
     Shard {
         shard: status.shard.0,
         region: charter.shard(status.shard).region.clone(),
@@ -165,6 +172,9 @@ fn shard(charter: &Charter, status: &ShardStatus) -> Shard {
         seal_lag_ms: status.seal_lag.map(|lag| lag.as_millis() as u64),
         seals_stopped: status.stoppage.is_some(),
         stranded: stranded.collect(),
+        transactions_per_s: load.map(|it| it.parts_per_s),
+        busy_percent: load.map(|it| it.busy_percent),
+        room_bytes: load.map(|it| it.room_bytes),
         replicas: status.replicas.iter().map(|status| replica(charter, status)).collect(),
     }
 }

@@ -27,6 +27,7 @@ mod key;
 mod keypair;
 pub mod limits;
 pub mod lists;
+mod load;
 pub mod merkle;
 mod message;
 mod part;
@@ -76,6 +77,7 @@ pub use hash::{Digest, Hasher};
 pub use identity::{Address, ConsortiumId, MemberId, Party, ReplicaId, Seat, ShardId};
 pub use key::{Key, KeyRange};
 pub use keypair::{BackupKey, ExchangeKey, PartsKey, PublicKey, RowKey, SecretKey};
+pub use load::Load;
 pub use message::{
     Ack, Health, Message, PROBE, Phase, Quiet, Reason, Reasons, Refusal, Reply, Request, Stranded,
     Subject, Tag,

@@ -406,7 +406,7 @@ pub struct Health {
     pub verifications: u64,
     /// How often each seat of its shard has started again since it did. A liar that keeps doing so leaves no evidence.
     pub peer_starts: [u64; REPLICAS],
-    /// How often each notable event has happened since it started.
+    /// How often each notable event has happened since it started, and then its [load](Self::load).
     #[borsh(deserialize_with = "at_most::<EVENTS, _>")]
     pub events: Vec<(String, u64)>,
     #[borsh(deserialize_with = "at_most::<ALL_REPLICAS, _>")]

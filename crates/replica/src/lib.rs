@@ -56,9 +56,9 @@ mod vote;
 pub use admit::{READER_JOBS, Stopwatch, most_undecided};
 pub use context::{DISK_FORMAT, Inbox, PREVIOUS_DISK_FORMAT, Screen, Spare};
 pub use io::{
-    Change, Done, Durable, Effects, Event, Events, Job, Log, Mail, Newest, Plane, ROW_WORK_BYTES,
-    RowChange, Rows, Scanned, Snapshot, SortedRows, Space, Store, StoreError, Visit,
-    founding_record, is_hard_state,
+    Change, Contention, Done, Durable, Effects, Event, Events, Job, Log, Mail, Newest, Plane,
+    ROW_WORK_BYTES, RowChange, Rows, Scanned, Snapshot, SortedRows, Space, Store, StoreError,
+    Visit, founding_record, is_hard_state,
 };
 pub use lifecycle::{Awaited, Concern, Revival};
 pub use node::{Laps, Recovery, Replica};

@@ -30,6 +30,7 @@ mod seeding;
 mod server;
 mod stop;
 mod timetable;
+mod top;
 mod upgrade;
 mod wire;
 

@@ -15,6 +15,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use crate::disk_watch::name_of;
+use crate::top::Top;
 use crate::{Config, Monitor, ServerError};
 
 /// How often the tick thread leaves its health for the monitor's.
@@ -39,6 +40,7 @@ pub(crate) struct Metrics {
     pub is_reachable: bool,
     latest: Latest,
     next_sample: Instant,
+    top: Top,
 }
 
 #[derive(Debug)]
@@ -46,6 +48,7 @@ struct Sample {
     taken: Instant,
     health: Health,
     disk: DiskUse,
+    top: Top,
     /// The newest, which names every member.
     charter: Arc<Charter>,
 }
@@ -70,13 +73,20 @@ impl Metrics {
         registry.register("sync_seconds", "How long a sync of the vote log takes", syncs.clone());
         registry.register("read_log_lost", "Reads that the read log left out", lost_reads);
         registry.register_collector(Box::new(latest.clone()));
-        let watched = latest.clone();
-        Monitor::serve(address, registry, move || watched.is_ready())
+        let (watched, listed) = (latest.clone(), latest.clone());
+        Monitor::serve(address, registry, move || watched.is_ready(), move || listed.top())
             .map_err(|error| ServerError::Monitor(address.clone(), error))?;
-        Ok(Some(Metrics { ticks, syncs, is_reachable: true, latest, next_sample: Instant::now() }))
+        Ok(Some(Metrics {
+            ticks,
+            syncs,
+            is_reachable: true,
+            latest,
+            next_sample: Instant::now(),
+            top: Top::default(),
+        }))
     }
 
-    pub fn tick_ended(&mut self, began: Instant, replica: &Replica<impl Store>) {
+    pub fn tick_ended(&mut self, began: Instant, replica: &mut Replica<impl Store>) {
         let now = Instant::now();
         self.ticks.observe((now - began).as_secs_f64());
         if now >= self.next_sample {
@@ -84,7 +94,11 @@ impl Metrics {
             let (mut health, disk, charter) =
                 (replica.health(), replica.disk_use(), replica.charter().clone());
             health.ready &= self.is_reachable;
-            let sample = Some(Arc::new(Sample { taken: now, health, disk, charter }));
+            if self.top.is_due(now) {
+                self.top.push(now, replica.take_contention(), disk.committed.clone());
+            }
+            let sample =
+                Some(Arc::new(Sample { taken: now, health, disk, top: self.top.clone(), charter }));
             *self.latest.sample.lock() = sample;
         }
     }
@@ -97,6 +111,14 @@ impl Latest {
 
     fn is_ready(&self) -> bool {
         self.get().is_some_and(|sample| sample.taken.elapsed() < SAMPLE_LIFE && sample.health.ready)
+    }
+
+    fn top(&self) -> String {
+        let top = match self.get() {
+            Some(sample) => sample.top.to_json(&sample.charter),
+            None => Top::default().to_json(&self.charter),
+        };
+        format!("{top:#}\n")
     }
 
     fn gauges(

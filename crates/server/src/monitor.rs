@@ -1,7 +1,7 @@
-//! `/metrics`, `/healthz` and `/readyz`, on a thread of their own.
+//! `/metrics`, `/healthz`, `/readyz` and `/top`, on a thread of their own.
 
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,7 @@ const REQUEST_HEADERS: usize = 64;
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
 const PLAIN: &str = "text/plain; charset=utf-8";
+const JSON: &str = "application/json";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// It serves one connection at a time, so that whoever can reach it can take no more from the
@@ -23,14 +24,20 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub struct Monitor<Ready> {
     registry: Registry,
     is_ready: Ready,
+    top: Box<dyn Fn() -> String + Send>,
 }
 
 impl<Ready: Fn() -> bool + Send + 'static> Monitor<Ready> {
     /// Serves for as long as the process lives, and returns the address that it is bound to.
-    pub fn serve(address: &str, registry: Registry, is_ready: Ready) -> io::Result<SocketAddr> {
+    pub fn serve(
+        address: &str,
+        registry: Registry,
+        is_ready: Ready,
+        top: impl Fn() -> String + Send + 'static,
+    ) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind(address)?;
         let address = listener.local_addr()?;
-        let monitor = Monitor { registry, is_ready };
+        let monitor = Monitor { registry, is_ready, top: Box::new(top) };
         thread::Builder::new().name("monitor".into()).spawn(move || {
             for stream in listener.incoming() {
                 match stream {
@@ -44,7 +51,7 @@ impl<Ready: Fn() -> bool + Send + 'static> Monitor<Ready> {
     }
 
     fn converse(&self, mut stream: TcpStream) -> io::Result<()> {
-        let (method, target) = read_request(&mut stream)?;
+        let Asked { method, target, host } = read_request(&mut stream)?;
         let (status, kind, body) = match (method.as_str(), target.split('?').next()) {
             ("GET", Some("/metrics")) => {
                 let mut text = String::new();
@@ -55,20 +62,38 @@ impl<Ready: Fn() -> bool + Send + 'static> Monitor<Ready> {
             ("GET", Some("/healthz")) => ("200 OK", PLAIN, "alive\n".into()),
             ("GET", Some("/readyz")) if (self.is_ready)() => ("200 OK", PLAIN, "ready\n".into()),
             ("GET", Some("/readyz")) => ("503 Service Unavailable", PLAIN, "not ready\n".into()),
-            _ => ("404 Not Found", PLAIN, "GET /metrics, /healthz or /readyz\n".into()),
+            ("GET", Some("/top")) if is_local(stream.peer_addr()?.ip(), &host) => {
+                ("200 OK", JSON, (self.top)())
+            }
+            ("GET", Some("/top")) => {
+                ("403 Forbidden", PLAIN, "it shows keys, so ask at localhost\n".into())
+            }
+            _ => ("404 Not Found", PLAIN, "GET /metrics, /healthz, /readyz or /top\n".into()),
         };
         let length = body.len();
         let response = format!(
             "HTTP/1.1 {status}\r\nContent-Type: {kind}\r\nContent-Length: {length}\r\n\
-             Connection: close\r\n\r\n{body}"
+             X-Content-Type-Options: nosniff\r\nConnection: close\r\n\r\n{body}"
         );
         stream.set_write_timeout(Some(REQUEST_TIME))?;
         stream.write_all(response.as_bytes())
     }
 }
 
-/// The method and the target.
-fn read_request(stream: &mut TcpStream) -> io::Result<(String, String)> {
+/// Whether a request is from this machine, and not from a page in its browser whose name has been pointed here.
+fn is_local(peer: IpAddr, host: &str) -> bool {
+    let name = host.rsplit_once(':').map_or(host, |(name, _)| name).trim_matches(['[', ']']);
+    let is_loopback = |address: IpAddr| address.to_canonical().is_loopback();
+    is_loopback(peer) && (name == "localhost" || name.parse().is_ok_and(is_loopback))
+}
+
+struct Asked {
+    method: String,
+    target: String,
+    host: String,
+}
+
+fn read_request(stream: &mut TcpStream) -> io::Result<Asked> {
     let deadline = Instant::now() + REQUEST_TIME;
     let (mut buffer, mut length) = ([0; REQUEST_BYTES], 0);
     loop {
@@ -82,7 +107,28 @@ fn read_request(stream: &mut TcpStream) -> io::Result<(String, String)> {
         let mut request = httparse::Request::new(&mut headers);
         if request.parse(&buffer[..length]).map_err(io::Error::other)?.is_complete() {
             let [method, target] = [request.method, request.path].map(Option::unwrap_or_default);
-            return Ok((method.into(), target.into()));
+            let host = request.headers.iter().find(|it| it.name.eq_ignore_ascii_case("host"));
+            let host = String::from_utf8_lossy(host.map_or(b"", |it| it.value)).into();
+            return Ok(Asked { method: method.into(), target: target.into(), host });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_are_shown_only_on_this_machine_and_under_its_own_name() {
+        let is_shown = |(peer, host): (&str, _)| is_local(peer.parse().unwrap(), host);
+        let own = [
+            ("127.0.0.1", "localhost:9464"),
+            ("::1", "[::1]:9464"),
+            ("::ffff:127.0.0.1", "127.0.0.1"),
+        ];
+        assert_eq!(own.map(is_shown), [true; 3]);
+        let others =
+            [("192.0.2.1", "localhost:9464"), ("127.0.0.1", "example.com:9464"), ("127.0.0.1", "")];
+        assert_eq!(others.map(is_shown), [false; 3]);
     }
 }

@@ -220,6 +220,7 @@ impl<'a> Monitor<'a> {
                 "part_arrived" => meter.observe(process, Count::Parts, count),
                 "read_asked" => meter.observe(process, Count::Reads, count),
                 "scan_asked" => meter.observe(process, Count::Scans, count),
+                name if ledgerline_protocol::Load::NAMES.contains(&name) => {}
                 _ => meter.observe(process, Count::Event(name), count),
             }
         }

@@ -11,6 +11,7 @@ mod full_disk;
 mod hostile_wire;
 mod hostile_work;
 mod liars;
+mod load;
 mod operating;
 mod operations;
 mod outlines;

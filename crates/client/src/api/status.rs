@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_protocol::quorum::{FAULTS, OVERLAP, VOUCH};
 use ledgerline_protocol::{
-    Charter, Contradiction, Epoch, Header, Health, Phase, ReplicaId, ShardId, Stamp, Stranded,
-    Tally, Timestamp, Verifier,
+    Charter, Contradiction, Epoch, Header, Health, Load, Phase, ReplicaId, ShardId, Stamp,
+    Stranded, Tally, Timestamp, Verifier,
 };
 
 use super::client::Client;
@@ -64,6 +64,12 @@ impl ShardStatus {
     pub fn has_quorum(&self) -> bool {
         let healths = self.replicas.iter().filter_map(|replica| replica.health.as_ref());
         !self.has_begun || healths.filter(|it| it.phase == Phase::Serving).count() >= OVERLAP
+    }
+
+    /// How busy and how full it is, if enough replicas say so for one liar not to decide that.
+    pub fn load(&self) -> Option<Load> {
+        let stated = self.replicas.iter().filter_map(|replica| replica.health.as_ref()?.load());
+        Load::of_shard(&Vec::from_iter(stated))
     }
 
     /// How many more replicas may fail or lie, as far as anyone can tell: a liar that has left no

@@ -17,7 +17,8 @@ use crate::charter::{pending_change, time};
 use crate::failure::{Exit, Failure, SEALS_STOPPED};
 use crate::output::{printable, say, say_json, say_table};
 
-const HEADINGS: [&str; 6] = ["SHARD", "REGION", "SERVING", "SEAL LAG", "CAN TAKE", "TROUBLE"];
+const HEADINGS: [&str; 8] =
+    ["SHARD", "REGION", "SERVING", "SEAL LAG", "CAN TAKE", "LOAD", "ROOM", "TROUBLE"];
 
 /// Clocks that are closer than this keep no replica from starting.
 const FAR_APART: Duration = Duration::from_secs(5);
@@ -132,7 +133,8 @@ fn clocks_differ(shard: &ShardStatus) -> bool {
     clocks.count() >= RESPONSIVE && spread > Some(FAR_APART)
 }
 
-fn row(charter: &Charter, shard: &ShardStatus) -> [String; 6] {
+fn row(charter: &Charter, shard: &ShardStatus) -> [String; 8] {
+    let load = shard.load();
     let troubles: Vec<String> = shard.replicas.iter().filter_map(trouble).collect();
     [
         shard.shard.0.to_string(),
@@ -145,8 +147,20 @@ fn row(charter: &Charter, shard: &ShardStatus) -> [String; 6] {
             Some(spare) => format!("{spare} more fault"),
             None => "over its limit".into(),
         },
+        load.map_or("unknown".into(), |it| {
+            format!("{}/s, {}% busy", it.parts_per_s, it.busy_percent)
+        }),
+        load.map_or("unknown".into(), |it| room(it.room_bytes)),
         troubles.join(", "),
     ]
+}
+
+fn room(bytes: u64) -> String {
+    match bytes {
+        0 => "full".into(),
+        1..1_000_000_000 => format!("{} MB", bytes.div_ceil(1_000_000)),
+        _ => format!("{:.1} GB", bytes as f64 / 1e9),
+    }
 }
 
 fn wait(charter: &Charter, Stranded { header, awaited }: &Stranded) -> String {

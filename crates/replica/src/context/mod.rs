@@ -25,7 +25,7 @@ use ledgerline_protocol::{
 };
 
 use crate::admit::{Meter, Policy, Scheduler, Work};
-use crate::io::{Effects, Event, Events, Jobs, Peers, Store, Timers};
+use crate::io::{Contention, Effects, Event, Events, Jobs, Peers, Store, Timers};
 use crate::safety::read_rules::Marks;
 use crate::safety::sign_gate::Gate;
 use crate::safety::watermark::{Standing, Timeline};
@@ -65,6 +65,8 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     pub jobs: Jobs,
     pub readers: dealing::Readers,
     pub events: Events,
+    /// Only if its operator is looking.
+    pub contention: Option<Contention>,
     pub timers: Timers,
     /// When some background task next wants a tick. Each sets it anew in every tick.
     wake: Timestamp,
@@ -120,6 +122,7 @@ impl<S: Store> Context<S> {
             jobs: Jobs::default(),
             readers: dealing::Readers::default(),
             events: Events::default(),
+            contention: None,
             timers: Timers::default(),
             wake: Timestamp::default(),
             background: background::Background::default(),

@@ -1,5 +1,7 @@
 //! Counts of notable events, for monitoring and to show that tests reach the rare paths.
 
+use ledgerline_protocol::{Load, lists};
+
 macro_rules! events {
     ($($(#[$doc:meta])* $variant:ident $name:literal,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -130,7 +132,7 @@ events! {
     CharterAdopted "charter_adopted",
 }
 
-const _: () = assert!(Event::ALL.len() <= ledgerline_protocol::lists::EVENTS);
+const _: () = assert!(Event::ALL.len() + Load::NAMES.len() <= lists::EVENTS);
 
 #[derive(Clone, Debug)]
 pub struct Events([u64; Event::ALL.len()]);

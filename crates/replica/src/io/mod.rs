@@ -1,5 +1,6 @@
 //! What a tick asks of its driver and of the disk, and what it knows of time and of its peers.
 
+mod contention;
 mod disk;
 mod effects;
 mod events;
@@ -10,6 +11,7 @@ mod rows;
 mod timers;
 mod wal_record;
 
+pub use contention::Contention;
 pub use disk::{
     Change, Log, Newest, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store, StoreError, Visit,
 };

@@ -273,6 +273,8 @@ impl<S: Store> Replica<S> {
         let mut health = Box::new(self.health());
         if tag == PROBE {
             (health.events, health.stranded, health.contradictions) = Default::default();
+        } else {
+            health.state_load(self.load.with_room(self.cx.ledger.room.bytes_for_data()));
         }
         self.cx.effects.reply(from, Reply::Health { tag, health });
         Ok(())

@@ -2,6 +2,7 @@
 
 mod dispatch;
 mod heartbeat;
+mod load;
 mod replay;
 
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use crate::admit::Scheduler;
 use crate::agree::{Agreement, equivocation};
 use crate::context::{Arrival, Context, Finding, Inbox, Screen, Spare};
 use crate::epoch::{self, Epochs};
-use crate::io::{Done, Effects, Event, Events, Job, Store, StoreError, WalRecord};
+use crate::io::{Contention, Done, Effects, Event, Events, Job, Store, StoreError, WalRecord};
 use crate::lifecycle::{Freezer, Lifecycle, Revival};
 use crate::read::{Disclosure, Reads};
 use crate::resolve::{self, Resolver};
@@ -38,6 +39,7 @@ pub struct Replica<S> {
     /// By the stopwatch.
     last_tick_ended: Duration,
     laps: Option<Laps>,
+    load: load::LoadMeter,
     next_beat: Timestamp,
     freezer: Freezer,
     lifecycle: Lifecycle,
@@ -70,6 +72,7 @@ impl<S: Store> Replica<S> {
             admitted_by: [0; 2],
             last_tick_ended: Duration::ZERO,
             laps: None,
+            load: load::LoadMeter::default(),
             next_beat: Timestamp::default(),
             freezer: Freezer::default(),
             lifecycle: Lifecycle::default(),
@@ -159,7 +162,9 @@ impl<S: Store> Replica<S> {
             self.cx.effects.sync_log();
         }
         self.last_tick_ended = self.cx.meter.read_stopwatch();
-        self.report_delays(self.last_tick_ended.saturating_sub(began));
+        let took = self.last_tick_ended.saturating_sub(began);
+        self.report_delays(took);
+        self.load.note_step(took, self.cx.events.count(Event::PartArrived), self.cx.now);
         self.end_tick()
     }
 
@@ -318,6 +323,11 @@ impl<S: Store> Replica<S> {
     /// Only for its operator: it shows how much business each member does.
     pub fn disk_use(&self) -> DiskUse {
         self.cx.ledger.room.disk_use()
+    }
+
+    /// Only for its operator: what has waited or lost since the last call. Before the first, nothing is counted.
+    pub fn take_contention(&mut self) -> Contention {
+        self.cx.contention.replace(Contention::default()).unwrap_or_default()
     }
 
     /// Whether peers have given every page that a [damaged store](Recovery::keeps_damaged_files) may hold. It finds

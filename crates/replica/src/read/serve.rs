@@ -212,6 +212,7 @@ impl Reads {
             return self.answer_from_row(cx, read, row);
         }
         cx.events.note(Event::ReadParked);
+        cx.contention.iter_mut().for_each(|it| it.note(member, read.query.target.key()));
         cx.effects.reply(from, Reply::Parked { tag });
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Who has a lock on which keys, for voting rules 4 and 5, and what the committed ones wrote there.
 
-use ledgerline_protocol::{Access, Key, Part, Scan, Stamp, Write};
+use ledgerline_protocol::{Access, Item, Key, Part, Scan, Stamp, Version, Write};
 
 use super::holders::OnKey;
 use super::key_table::KeyTable;
@@ -11,6 +11,9 @@ use crate::safety::vote_rules::Lock;
 
 /// What it costs to pass one lock in a range, or on a range, in bytes of reading.
 const LOCK_WORK_BYTES: usize = 16;
+
+/// The operator's list of contended keys is not worth a search through more of a part's items.
+const ITEMS_SEARCHED: usize = 64;
 
 /// A committed lock may be given up once its epoch is closed, because rule 2 then refuses
 /// everything that it would have.
@@ -36,6 +39,22 @@ impl KeyTable {
     pub fn conflicts(&self, part: &Part, mut visit: impl FnMut(Stamp, Access, Lock)) {
         self.conflicts_on_keys(part, &mut visit);
         self.conflicts_by_ranges(part, visit);
+    }
+
+    /// The first key at which a part meets a rival: one that is undecided, is later, or has replaced what it read.
+    pub fn contended<'a>(&self, stamp: Stamp, part: &'a Part) -> Option<&'a Key> {
+        let meets_rival = |item: &&Item| {
+            let (mut has_met, Some(on)) = (false, self.on(&item.key)) else { return false };
+            on.conflicts(item.access(), &mut |other, access, lock| {
+                let was_seen = |read| matches!(read, Version::Written(it) if it >= other);
+                let is_past = lock == Lock::Committed
+                    && other < stamp
+                    && (access == Access::Read || item.read.is_none_or(was_seen));
+                has_met |= other != stamp && !is_past;
+            });
+            has_met
+        };
+        part.items.iter().take(ITEMS_SEARCHED).find(meets_rival).map(|item| &item.key)
     }
 
     /// Those on its own keys.

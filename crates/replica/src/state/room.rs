@@ -166,7 +166,7 @@ impl Room {
         self.space.free_bytes.saturating_sub(UNSEALED_TIMES * unsealed_bytes)
     }
 
-    fn bytes_for_data(&self) -> u64 {
+    pub fn bytes_for_data(&self) -> u64 {
         self.spare_bytes().saturating_sub(self.space.reserve_bytes + self.coming_seal_bytes)
     }
 

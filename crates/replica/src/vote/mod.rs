@@ -251,6 +251,7 @@ fn next_due(clock: Timestamp, table: &mut Table) -> Option<(Party, Stamp)> {
 fn judge(cx: &mut Context, table: &mut Table, case: Case) {
     let Case { handle, header, .. } = case;
     let ruling = admit_and_rule(cx, table, case);
+    waiting::note_contention(cx, case, &ruling);
     cx.charge_for_checking();
     let Some(ruling) = ruling.transpose() else { return };
     match ruling {

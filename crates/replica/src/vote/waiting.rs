@@ -160,6 +160,21 @@ pub(super) fn note_blocked(cx: &mut Context, table: &mut Table, handle: Handle, 
     }
 }
 
+/// Counts a part that has lost a race or must wait, if the operator is looking.
+pub(super) fn note_contention(
+    cx: &mut Context,
+    case: Case,
+    ruling: &Result<Option<Ruling>, Objection>,
+) {
+    if let Ok(Some(Ruling::WaitFor(_) | Ruling::Overtaken(_) | Ruling::No(Reason::StaleRead)))
+    | Err(Objection::Abort(Reason::Overtaken)) = ruling
+        && let Some(contention) = &mut cx.contention
+    {
+        let Case { header, part, .. } = case;
+        contention.note(header.author(), cx.ledger.locks().contended(header.stamp(), part));
+    }
+}
+
 /// Tells its author that we have the part, and why there is no yes vote.
 pub(super) fn say_blocked(cx: &mut Context, entry: &Entry) {
     for asker in entry.askers.iter().filter(|asker| matches!(asker, Address::Member { .. })) {

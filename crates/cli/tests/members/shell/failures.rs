@@ -198,7 +198,7 @@ fn status_counts_faults_and_keeps_evidence_that_verifies() {
             words.iter().all(|words| row.contains(words))
         });
     };
-    shows(&desk, 0, &["6 of 6", " s ", "1 more fault"]);
+    shows(&desk, 0, &["6 of 6", " s ", "1 more fault", "0/s, ", "% busy", "B"]);
 
     let liar = replica(1, 3);
     let key = desk.cluster.replica_key(liar);
