@@ -168,3 +168,21 @@ def test_a_client_outlives_event_loops_and_they_leave_nothing_open(
     # A few connections may come and go. A leak would be two descriptors for each loop.
     before = descriptors_after(1)
     assert descriptors_after(50) < before + 50
+
+
+def test_gathers_of_large_writes_and_reads_queue_and_none_fails(own_cluster: Cluster) -> None:
+    client, value = own_cluster.aio_client("m54"), bytes(1 << 20)
+    keys = [f"rec/r0/g/{number}" for number in range(250)]
+
+    @transactional
+    async def write(transaction: aio.Transaction, key: str) -> None:
+        transaction.put(key, value)
+
+    async def is_whole(key: str) -> bool:
+        return await client.get(key) == value
+
+    async def main() -> None:
+        await asyncio.gather(*(write(client, key) for key in keys))
+        assert all(await asyncio.gather(*map(is_whole, keys[:40] * 25)))
+
+    asyncio.run(main())

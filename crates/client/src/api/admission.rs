@@ -20,6 +20,16 @@ use crate::link::{Handle, Watcher, watched};
 /// How often a slow call asks whether its shards are stuck. The answer stands for twice as long.
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
+/// How often a call queues again after an error that may as well be its own fault, and would then recur for ever.
+const MOST_SQUEEZES: u32 = 4;
+
+/// No one knows that a read is large until it is answered. So a crowd of them is let in, and then passes the replicas'
+/// rate for one member, or fills the links.
+fn may_be_for_crowding(error: &Error) -> bool {
+    use Outage::{Late, Refused, TimedOut};
+    matches!(error, Error::Unavailable(Refused(Refusal::Throttled) | TimedOut | Late))
+}
+
 #[derive(Clone)]
 pub struct Admission {
     main: Pace,
@@ -62,6 +72,7 @@ impl Admission {
         error_of: fn(&T) -> Option<&Error>,
     ) -> Result<T, Error> {
         let (mut turn, mut siding) = (self.main.turn_unless_stuck().await?, None);
+        let mut squeezes = 0;
         loop {
             let state = State { turn: Some(turn), siding, ..State::default() }.into();
             let admitted = Arc::new(Admitted { by: self.clone(), state });
@@ -74,14 +85,14 @@ impl Admission {
             let state = std::mem::take(&mut *admitted.state.lock());
             siding = state.siding;
             let error = error_of(&result);
-            // A crowd of large reads passes the replicas' rate for one member sooner than it fills any queue.
-            let is_shed = matches!(
-                error,
-                Some(Error::Unavailable(Outage::Overloaded | Outage::Refused(Refusal::Throttled)))
-            );
+            let is_shed = error == Some(&Outage::Overloaded.into());
+            let is_squeezed = error.is_some_and(may_be_for_crowding) && squeezes < MOST_SQUEEZES;
+            squeezes += u32::from(is_squeezed);
             let is_unsaved = matches!(error, Some(Error::Conflict | Error::Unavailable(_)));
             turn = match (state.turn, &siding) {
-                (Some(turn), _) if is_shed && turn.may_queue_again() => turn.queue_again().await?,
+                (Some(turn), _) if (is_shed || is_squeezed) && turn.may_queue_again() => {
+                    turn.queue_again().await?
+                }
                 (None, Some(siding)) if is_shed || is_unsaved && state.is_turned_back => {
                     siding.turn_unless_stuck().await?
                 }

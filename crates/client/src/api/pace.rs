@@ -16,6 +16,9 @@ use crate::error::{Error, Outage};
 use crate::link::for_same_caller;
 use crate::time::TIMEOUT;
 
+/// Calls are a crowd once they take more than this share of the least window.
+const CROWD_ONE_IN: u32 = 8;
+
 /// Gives turns in the order in which they are asked for, and as many at once as a [`Window`] has room for.
 #[derive(Clone)]
 pub struct Pace {
@@ -34,7 +37,7 @@ pub struct Turn {
     pace: Pace,
     permit: OwnedSemaphorePermit,
     began: Instant,
-    has_waited: bool,
+    began_in_crowd: bool,
 }
 
 impl Pace {
@@ -47,10 +50,21 @@ impl Pace {
     /// Waits for as long as it takes.
     pub async fn turn(&self, weight: usize) -> Turn {
         let weight = weight.min(self.least as usize) as u32;
-        let has_waited = self.room.available_permits() < weight as usize;
         let permit = self.room.clone().acquire_many_owned(weight).await;
         let permit = permit.expect("the semaphore is never closed");
-        Turn { pace: self.clone(), permit, began: Instant::now(), has_waited }
+        Turn {
+            pace: self.clone(),
+            permit,
+            began: Instant::now(),
+            began_in_crowd: self.is_crowded(),
+        }
+    }
+
+    /// Far fewer calls than it has room for can be too many, if they are large.
+    fn is_crowded(&self) -> bool {
+        let under_way =
+            self.state.lock().window.size().saturating_sub(self.room.available_permits());
+        under_way > (self.least / CROWD_ONE_IN).max(1) as usize
     }
 
     /// Waits for a turn of weight 1 while others are being [served](Turn::served). So in an outage, a line
@@ -71,10 +85,10 @@ impl Pace {
 }
 
 impl Turn {
-    /// Whether its call, if it was shed, is to wait for a new turn. That is for one of more calls than have room,
+    /// Whether its call, if it was shed, is to wait for a new turn. That is for one of a crowd,
     /// while others are being served. Any other call keeps to its timeout.
     pub fn may_queue_again(&self) -> bool {
-        let is_in_crowd = self.has_waited || self.pace.room.available_permits() == 0;
+        let is_in_crowd = self.began_in_crowd || self.pace.is_crowded();
         is_in_crowd && self.pace.state.lock().served_at > self.began
     }
 
@@ -83,7 +97,7 @@ impl Turn {
         let pace = self.pace.clone();
         drop(self);
         let mut turn = pace.turn_unless_stuck().await?;
-        turn.has_waited = true;
+        turn.began_in_crowd = true;
         Ok(turn)
     }
 
@@ -132,6 +146,16 @@ mod tests {
         pace.turn(1).await.served();
         assert!(!shed.may_queue_again());
         let _last = pace.turn(1).await;
+        assert!(shed.may_queue_again());
+    }
+
+    #[tokio::test]
+    async fn calls_that_all_had_room_can_be_a_crowd() {
+        let pace = Pace::new(256);
+        let mut turns = join_all((0..250).map(|_| pace.turn(1))).await;
+        let shed = turns.pop().unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        turns.into_iter().for_each(Turn::served);
         assert!(shed.may_queue_again());
     }
 

@@ -90,13 +90,16 @@ impl Run<'_> {
         let demand = if is_measured { Some(self.demand(Trip::Check, draft).await?) } else { None };
         in_time(deadline)?;
         // A replica clears no one in an epoch that it has closed.
-        let oldest = self.link.now() - timing.close_after() / 2;
+        let (link, open_for) = (self.link.clone(), timing.close_after() / 2);
+        let oldest = move || link.now() - open_for;
         let mut check =
-            Check::new(self.time().max(oldest), draft.reads.clone(), draft.scans.clone());
+            Check::new(self.time().max(oldest()), draft.reads.clone(), draft.scans.clone());
         if !busy.is_empty() {
             check.at = check.at.max(self.link.now()) + self.notice();
             check = check.reading(busy, timing);
         }
+        // It may wait for a permit for longer than that.
+        let check = move || Check { at: check.at.max(oldest()), ..check };
         let sent_at = Instant::now();
         let result = self.call.check(demand, check, self.began_after, deadline).await?;
         if is_measured {

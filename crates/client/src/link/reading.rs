@@ -223,14 +223,14 @@ impl Call {
     pub async fn check(
         &self,
         demand: Option<Demand>,
-        check: Check,
+        check: impl FnOnce() -> Check + Send + 'static,
         after: Tag,
         deadline: Timestamp,
     ) -> Result<Result<Cleared, Doubt>, Error> {
         let tag = Arc::new(OnceLock::new());
         let mut unwanted = Unwanted(self, Some(tag.clone()));
         let start = move |session: &mut Session, _| {
-            Ok((*tag.get_or_init(|| session.check(check, after, deadline)), None))
+            Ok((*tag.get_or_init(|| session.check(check(), after, deadline)), None))
         };
         let ended = self.run(demand, Box::new(start)).await;
         unwanted.1 = None;

@@ -44,6 +44,8 @@ pub(crate) struct Share {
     asked: usize,
     /// `None` stands for a refusal.
     findings: Tally<Option<Finding>>,
+    /// Which of those that are pending only refuse us for now, and wait for no write.
+    is_throttling: [bool; REPLICAS],
     clearances: Tally<Clearance>,
     /// The newest write to the keys that each replica holds or has applied.
     newest: Tally<Timestamp>,
@@ -74,7 +76,11 @@ impl Checker {
 
     /// The shards in which an honest replica is waiting for a write.
     pub fn held_in(&self) -> impl Iterator<Item = ShardId> {
-        self.shards.iter().filter(|it| it.count(Finding::Pending) >= VOUCH).map(|it| it.shard)
+        let is_held = |share: &&Share| {
+            let throttling = share.is_throttling.iter().filter(|it| **it).count();
+            share.count(Finding::Pending) >= VOUCH + throttling
+        };
+        self.shards.iter().filter(is_held).map(|it| it.shard)
     }
 
     pub fn receive(&mut self, from: ReplicaId, reply: Reply) {
@@ -90,7 +96,7 @@ impl Checker {
             Reply::Checked { round, finding, newest, counters, viewpoint, .. }
                 if round == self.round =>
             {
-                share.findings.insert(from.seat, Some(finding));
+                share.note(from.seat, Some(finding), false);
                 share.newest.insert(from.seat, newest);
                 // Once a quorum has agreed on the totals, no one can take its word back.
                 if finding == Finding::Clear && share.cleared().is_none() {
@@ -99,9 +105,9 @@ impl Checker {
             }
             // The pages that it confirms may have just spent our budget, which is back in a moment.
             Reply::Refused { refusal: Refusal::Throttled, .. } => {
-                share.findings.insert(from.seat, Some(Finding::Pending));
+                share.note(from.seat, Some(Finding::Pending), true);
             }
-            Reply::Refused { .. } => drop(share.findings.insert(from.seat, None)),
+            Reply::Refused { .. } => share.note(from.seat, None, false),
             _ => {}
         }
     }
@@ -167,6 +173,7 @@ impl Share {
             order,
             asked: 0,
             findings: Tally::default(),
+            is_throttling: [false; REPLICAS],
             clearances: Tally::default(),
             newest: Tally::default(),
             began: Timestamp::NEVER,
@@ -186,6 +193,11 @@ impl Share {
             self.newest.insert(seat, Timestamp::default());
         }
         Share { asked: cleared.len(), cleared_since: since, ..self }
+    }
+
+    fn note(&mut self, seat: Seat, finding: Option<Finding>, is_throttling: bool) {
+        self.findings.insert(seat, finding);
+        self.is_throttling[seat.index()] = is_throttling;
     }
 
     fn count(&self, finding: Finding) -> usize {

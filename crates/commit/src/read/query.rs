@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH, VOUCH_SEALED};
+use ledgerline_protocol::quorum::{FAULTS, OVERLAP, REPLICAS, RESPONSIVE, VOUCH, VOUCH_SEALED};
 use ledgerline_protocol::{
     Answer, Digest, Entry, Key, KeyRange, Priority, Query, Quiet, Refusal, ReplicaId, Reply,
     Request, Seat, ShardId, Stamp, TablePage, Tag, Target, Timestamp, Use, Version,
@@ -355,7 +355,9 @@ impl Read {
         let all_heard = self.replies() >= if self.timeouts == 1 { RESPONSIVE } else { OVERLAP };
         let mut wait = context.health.retry_after(self.shard, self.timeouts - 1);
         if all_heard && answers >= OVERLAP {
-            self.disagreements += 1;
+            // If all but a liar give one digest, it is only the answer behind it that is slow.
+            let mut digests = self.exchanges.iter().filter_map(|exchange| exchange.digest);
+            self.disagreements += u32::from(digests.all(|it| self.support(it) + FAULTS < answers));
             wait = context.health.hedge_after(self.shard);
         }
         self.timeout_at = context.now + wait;

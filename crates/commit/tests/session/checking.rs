@@ -242,3 +242,29 @@ fn two_replicas_that_are_not_ready_do_not_end_a_check_that_four_can_clear() {
     );
     assert!(matches!(script.done[..], [Done::Checked(Ok(_))]), "{:?}", script.done);
 }
+
+#[test]
+fn a_check_that_is_throttled_is_not_said_to_wait_for_a_key() {
+    let is_held = |pending: &[u64]| {
+        let mut script = Script::idle();
+        let check = Check::new(TS, [("note/r0/m0/1".into(), Version::Absent)].into(), vec![]);
+        let tag = script.session.check(check, script.session.last_tag(), script.deadline());
+        script.step();
+        let refused =
+            |_| Reply::Refused { subject: Subject::Tag(tag), refusal: Refusal::Throttled };
+        let waits = |_| Reply::Checked {
+            tag,
+            round: 0,
+            finding: Pending,
+            newest: TS,
+            counters: Vec::new(),
+            viewpoint: viewpoint(),
+        };
+        for seat in 0..6 {
+            let reply = if pending.contains(&seat) { waits(seat) } else { refused(seat) };
+            script.session.receive(replica(0, seat), reply);
+        }
+        !script.session.step(script.now, &mut script.verifier).idle.is_empty()
+    };
+    assert_eq!([&[][..], &[0], &[0, 1]].map(is_held), [false, false, true]);
+}

@@ -167,6 +167,18 @@ fn attack_21_a_liar_and_a_laggard_cannot_keep_a_wide_read_stale() {
 }
 
 #[test]
+fn an_answer_that_is_agreed_but_slow_to_come_is_no_contention_whatever_a_liar_says() {
+    let mut slow = [Withholds(1); 6];
+    for liar in [Withholds(1), Has(666)] {
+        slow[0] = liar;
+        assert_eq!(
+            read(&mut Script::idle(), Breadth::Narrow, slow).result,
+            Err(ReadError::Unavailable)
+        );
+    }
+}
+
+#[test]
 fn answers_that_never_agree_end_as_contention_well_before_the_deadline() {
     let busy = [Has(1), Has(2), Has(3), Has(4), Has(5), Silent];
     let reading = read(&mut Script::idle(), Breadth::Narrow, busy);
