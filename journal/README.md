@@ -139,6 +139,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [One concurrency limit in the client](concurrency-limit.md). *Gone,* for [a permit for each request, and one record for each replica](permits-for-requests.md)
 - [Calls that were refused though they could have finished](needless-refusals.md), and what bound one member's rate
 - [Telling a delay from a queue](delay-or-queue.md)
+- [Finding out why a call failed, or was slow](finding-out-why.md)
 - [Precedence for a call that keeps losing](precedence.md). *Left out,* for [priority in fixed slots](priority.md)
 - [An independent check of the windows](checking-the-windows.md)
 - [An independent check of changed tests](changed-tests.md)
