@@ -200,3 +200,23 @@ impl IntoResponse for Problem {
         response
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_client::Violation;
+
+    use super::*;
+
+    #[test]
+    fn a_caller_that_may_not_read_is_told_only_of_a_key_that_it_has_named() {
+        let (error, key) = (Error::from(Violation::MayNotRead), Key::from("rec/r0/g/secret"));
+        let shows_key = |has_named| {
+            let problem = Explanation::default().within(|| {
+                Explanation::note_denial(&error, &key);
+                Problem::of(error.clone(), |_| has_named)
+            });
+            serde_json::to_string(&problem).unwrap().contains("secret")
+        };
+        assert_eq!([true, false].map(shows_key), [true, false]);
+    }
+}

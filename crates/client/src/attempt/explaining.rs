@@ -157,10 +157,12 @@ fn suspects(run: &Run, setback: &Setback, rw_set: &ReadWriteSet) -> Option<Culpr
     let read = rw_set.versions().map(|(key, _)| key).chain(scanned).filter(is_own);
     let written = rw_set.writes.keys().filter(is_own);
     match (setback.source, setback.reason) {
-        (Source::Sibling, _) => Culprit::among(&run.queues_at(rw_set)),
-        // The fault may be another call's.
-        (Source::Batch { .. }, _) => Culprit::among(read.chain(written).chain(&run.batch_on)),
-        (Source::Check, _) | (_, Some(Reason::StaleRead)) => Culprit::among(read),
+        (Source::Sibling, _) if run.tickets.is_empty() => {
+            Culprit::among(run.queues_at(rw_set).iter().filter(|it| run.member.queues.is_busy(it)))
+        }
+        // The fault may be at another call's key.
+        (Source::Batch { .. }, _) => None,
+        (Source::Check | Source::Sibling, _) | (_, Some(Reason::StaleRead)) => Culprit::among(read),
         (_, Some(Reason::Priority)) => Culprit::among(written),
         (_, Some(Reason::Uncovered)) => {
             Culprit::among(run.member.debits(&rw_set.draft()).iter().map(|it| &it.account))

@@ -93,6 +93,14 @@ impl Explanation {
         self.0.lock().omitted
     }
 
+    /// If `error` is a denial, tells any watcher that it is about `key`. It is for code that denies a key by itself.
+    pub fn note_denial(error: &Error, key: &Key) {
+        if let (Error::Denied(violation), Some(explanation)) = (error, Explanation::current()) {
+            let is_about_key = !matches!(violation, Violation::Frozen | Violation::NotAMember);
+            explanation.note_failure(error, is_about_key.then(|| Culprit::at(key)));
+        }
+    }
+
     pub(crate) fn note_attempt(&self, attempt: Attempt) {
         let mut notes = self.0.lock();
         if notes.attempts.len() < ATTEMPTS_KEPT {
@@ -111,14 +119,6 @@ impl Explanation {
     }
 }
 
-/// Tells any watcher that a read of `key` has ended in `error`.
-pub(super) fn note_denied_read(error: &Error, key: &Key) {
-    if let (Error::Denied(violation), Some(explanation)) = (error, Explanation::current()) {
-        let is_about_key = !matches!(violation, Violation::Frozen | Violation::NotAMember);
-        explanation.note_failure(error, is_about_key.then(|| Culprit::at(key)));
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -127,7 +127,7 @@ mod tests {
     fn an_error_that_two_calls_met_at_different_keys_is_put_down_to_neither() {
         let (why, error) = (Explanation::default(), Violation::MayNotRead.into());
         let named = ["a", "a", "b", "a"].map(|key| {
-            why.within(|| note_denied_read(&error, &key.into()));
+            why.within(|| Explanation::note_denial(&error, &key.into()));
             why.culprit(&error).is_some()
         });
         assert_eq!(named, [true, true, false, false]);

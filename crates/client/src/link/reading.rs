@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 };
 
 use super::call::Call;
-use super::explanation::note_denied_read;
+use super::explanation::Explanation;
 use super::shared::Link;
 use crate::control::{Demand, Trip};
 use crate::error::{Error, Expiry, Outage};
@@ -73,7 +73,7 @@ impl Link {
 
     /// The same before a read that the caller has asked for.
     pub fn require_kind(&self, key: &Key, counter: bool) -> Result<(), Error> {
-        self.expect_counter(key, counter).inspect_err(|error| note_denied_read(error, key))
+        self.expect_counter(key, counter).inspect_err(|error| Explanation::note_denial(error, key))
     }
 
     pub async fn read(
@@ -86,7 +86,7 @@ impl Link {
             None => self.ask(target, key.as_ref(), reading).await,
             Some(it) => Box::pin(it.count(is_scan, self.ask(target, key.as_ref(), reading))).await,
         };
-        answer.inspect_err(|error| key.iter().for_each(|key| note_denied_read(error, key)))
+        answer.inspect_err(|error| key.iter().for_each(|key| Explanation::note_denial(error, key)))
     }
 
     async fn ask(

@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use ledgerline_client::secrecy::{Locked, Pseudonyms, is_pseudonym};
-use ledgerline_client::{Client, Key, TableTerms, Vault, VaultError, Violation};
+use ledgerline_client::{Client, Explanation, Key, TableTerms, Vault, VaultError, Violation};
 
 use super::listing::is_insurer;
 use crate::{ClaimId, Contract, CoverageId, Error, Record, Referral, tables};
@@ -236,7 +236,10 @@ pub async fn stored_key(vault: Vault<'_>, key: &str) -> Result<Key, Error> {
         return Ok(key.into());
     };
     let payer = segments.get(payer).filter(|it| !it.is_empty()).ok_or(Error::NoInsurer)?;
-    let in_use = vault.pseudonyms(payer).await?.ok_or(denied(Violation::MayNotRead))?;
+    let Some(in_use) = vault.pseudonyms(payer).await? else {
+        Explanation::note_denial(&Violation::MayNotRead.into(), &key.into());
+        return Err(denied(Violation::MayNotRead));
+    };
     match claim_of(&key.into()) {
         Some(claim) => with_pseudonym(&claim.key_among(vault, in_use).await?, key),
         None => with_pseudonym(&in_use, key),
