@@ -143,11 +143,12 @@ impl Backup {
 
     /// Reads every file, as its replica would after a restore. Only that can check the MAC as well.
     pub fn check_files(&self) -> Result<()> {
-        let matches = self.0.matches_inventory()?.ok_or(BackupError::NoInventory)?;
-        if !matches {
+        // A bad sector shows as an error, and not as another digest.
+        let matches = self.0.matches_inventory().inspect_err(|_| self.suspect())?;
+        if matches == Some(false) {
             self.suspect();
         }
-        matches.then_some(()).ok_or(BackupError::OtherFiles)
+        matches.ok_or(BackupError::NoInventory)?.then_some(()).ok_or(BackupError::OtherFiles)
     }
 
     /// Has the next backup of its series read every file, now that this one has been found damaged.

@@ -83,19 +83,33 @@ fn checksum(readings: &ByName) -> Digest {
     Hasher::new("backup readings").with(readings).finish()
 }
 
+fn read_from(backup: &DataFolder) -> Option<ByName> {
+    let bytes = fs::read(backup.path().join(FILE)).ok()?;
+    let (kept, sum): (ByName, Digest) = borsh::from_slice(&bytes).ok()?;
+    (checksum(&kept) == sum).then_some(kept)
+}
+
 impl Readings {
     /// Those that a `backup` has kept, of the files that it still has.
     pub fn kept_in(backup: Option<&DataFolder>) -> Readings {
         let now = Timestamp::from(SystemTime::now());
         let kept = backup.and_then(|backup| {
-            let bytes = fs::read(backup.path().join(FILE)).ok()?;
-            let (mut kept, sum): (ByName, Digest) = borsh::from_slice(&bytes).ok()?;
-            (checksum(&kept) == sum).then_some(())?;
+            let mut kept = read_from(backup)?;
             // A clock that has been set back would put off the next reading.
             kept.retain(|name, it| it.at < now && it.is_of(&backup.store().join(name)));
             Some(kept)
         });
         Readings { now, by_name: kept.unwrap_or_default() }
+    }
+
+    /// Whether a file that `backup` has read is gone, or has been cut or written over. It reads only those whose
+    /// length or time has changed.
+    pub fn show_damage_in(backup: &DataFolder) -> bool {
+        read_from(backup).into_iter().flatten().any(|(name, Reading { file, digest, .. })| {
+            let path = backup.store().join(name);
+            let found = Identity::of(&path).map(|it| (it.bytes, it.modified));
+            found != Some((file.bytes, file.modified)) && digest_of(&path).ok() != Some(digest)
+        })
     }
 
     pub fn keep_in(&self, backup: &DataFolder) -> Result<()> {

@@ -28,7 +28,13 @@ impl Taking<'_> {
     /// Nothing gets a backup's name, or keeps it, unless each of its files has a [reading](super::readings).
     pub fn add(&self, epoch: Epoch) -> Result<(Backup, Transfer)> {
         let (series, path) = (self.series, self.series.join(format!("{:012}", epoch.0)));
-        let transfer = if let Ok(Some(transfer)) = self.confirm(&path) {
+        let earlier = newest_in(series)?.and_then(|path| DataFolder::open_either(&path).ok());
+        // It would only be copied again, and no one would learn that older backups lack it too.
+        let is_damaged = earlier.as_ref().is_some_and(Readings::show_damage_in);
+        if is_damaged {
+            suspect_all_in(series)?;
+        }
+        let mut transfer = if let Ok(Some(transfer)) = self.confirm(&path) {
             transfer
         } else {
             if path.exists() {
@@ -36,29 +42,32 @@ impl Taking<'_> {
             }
             let unfinished = series.join(UNFINISHED);
             remove(&unfinished)?;
-            let transfer = self.copy_to(&DataFolder::lock(&unfinished, self.data.owner()?)?)?;
+            let folder = DataFolder::lock(&unfinished, self.data.owner()?)?;
+            let transfer = self.copy_to(&folder, earlier.as_ref())?;
             remove(&path)?;
             fs::rename(&unfinished, &path).map_err(at(&path))?;
             directory::sync(series).map_err(at(series))?;
             transfer
         };
+        transfer.found_damage |= is_damaged;
         Ok((Backup(DataFolder::open_either(&path)?), transfer))
     }
 
     /// Keeps the backup that has this epoch's name already, unless it is damaged.
     fn confirm(&self, path: &Path) -> Result<Option<Transfer>> {
         let folder = DataFolder::open_either(path)?;
+        folder.check_owner(self.data.owner()?)?;
+        folder.keep_level(self.data.level)?;
         let mut readings = Readings::kept_in(Some(&folder));
         readings.forget_due(&folder, self.rereading);
         let is_sound = readings.complete(&folder, self.scratch)?.is_empty();
         is_sound.then(|| finish(&folder, &readings, Transfer::default())).transpose()
     }
 
-    fn copy_to(&self, folder: &DataFolder) -> Result<Transfer> {
+    fn copy_to(&self, folder: &DataFolder, earlier: Option<&DataFolder>) -> Result<Transfer> {
         let Taking { data, frozen, scratch, series, rereading } = *self;
         folder.keep_level(DataFolder::level_in(data.path())?)?;
-        let earlier = newest_in(series)?.and_then(|path| DataFolder::open_either(&path).ok());
-        let (earlier, twins) = (earlier.as_ref(), earlier.as_ref().map(|it| it.store()));
+        let twins = earlier.map(|it| it.store());
         let mut readings = Readings::kept_in(earlier);
         require_room(frozen, series, twins.as_deref())?;
         let mut transfer = copy_store(frozen, &folder.store(), twins.as_deref())?;

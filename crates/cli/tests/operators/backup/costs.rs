@@ -1,8 +1,10 @@
 //! What a backup reads, and who finds rot in the files that it does not.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::Epoch;
@@ -49,11 +51,16 @@ impl Stopped {
     /// As if the store were far larger than what is reread in any case.
     fn take(&self, least_bytes: u64) -> Result<Transfer, BackupError> {
         // Its seal stands still, so the last backup must give up its name.
-        if let Ok(last) = Backup::open(&self.series) {
-            let earlier = self.series.join("0");
+        let earlier = self.series.join("0");
+        if let Some(last) = Backup::open(&self.series).ok().filter(|it| it.path() != earlier) {
             let _ = fs::remove_dir_all(&earlier);
             fs::rename(last.path(), earlier).unwrap();
         }
+        self.take_again(least_bytes)
+    }
+
+    /// The same, under the name of the last backup.
+    fn take_again(&self, least_bytes: u64) -> Result<Transfer, BackupError> {
         let rereading = Rereading { least_bytes, ..Rereading::default() };
         Ok(Backup::take_with(&self.data, &self.series, rereading)?.1)
     }
@@ -149,4 +156,90 @@ fn a_document_that_has_rotted_in_the_replicas_store_is_not_backed_up() {
     let refusal = stopped.take(0).unwrap_err().to_string();
     assert!(refusal.contains(".blob fails its checksums"), "{refusal}");
     assert_eq!(fs::read_dir(&stopped.series).unwrap().count(), 1);
+}
+
+fn cut_short(file: &Path) {
+    let file = fs::File::options().write(true).open(file).unwrap();
+    file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+}
+
+fn write_over(file: &Path) {
+    fs::write(file, vec![7; fs::metadata(file).unwrap().len() as usize]).unwrap();
+}
+
+fn lose(file: &Path) {
+    fs::remove_file(file).unwrap();
+}
+
+#[test]
+fn a_backup_can_be_restored_whichever_file_of_the_last_was_lost_cut_or_written_over() {
+    let stopped = Stopped::new();
+    stopped.add(0..100);
+    stopped.take(0).unwrap();
+    let (backup, restored) = (stopped.newest(), stopped.series.with_file_name("restored"));
+    let names = || fs::read_dir(&backup).unwrap().map(|it| it.unwrap().path());
+    let files =
+        BTreeSet::from_iter(names().filter(|it| it.is_file() && !text(it).contains("/format-")));
+    for file in files.iter().chain(&files_in(&backup.join("store"))) {
+        for harm in [lose, cut_short, write_over] {
+            for take in [Stopped::take, Stopped::take_again] {
+                harm(file);
+                take(&stopped, 0).unwrap();
+                let owner = Backup::open(&stopped.series).unwrap().restore(&restored);
+                assert_eq!(owner.map_err(|it| it.to_string()), Ok(replica(0, 0)), "{file:?}");
+                assert!(file.exists(), "{file:?}");
+                fs::remove_dir_all(&restored).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_shared_file_that_is_lost_or_altered_is_reported_and_casts_doubt_on_the_others() {
+    let stopped = Stopped::new();
+    stopped.add(0..100);
+    stopped.take(0).unwrap();
+    for take in [Stopped::take, Stopped::take_again] {
+        for harm in [lose, cut_short, write_over] {
+            harm(&newest_blob_file(stopped.newest().join("store")));
+            let transfer = take(&stopped, 0).unwrap();
+            assert!(transfer.found_damage && transfer.unread.is_none(), "{transfer:?}");
+        }
+        let touched = fs::File::open(newest_blob_file(stopped.newest().join("store"))).unwrap();
+        touched.set_modified(SystemTime::now()).unwrap();
+        assert!(!take(&stopped, 0).unwrap().found_damage);
+    }
+}
+
+#[test]
+fn a_restore_that_cannot_read_a_file_has_the_next_backup_read_them_all() {
+    let stopped = Stopped::new();
+    stopped.add(0..100);
+    stopped.take(0).unwrap();
+    // As with a bad sector, the reading fails, and the file looks the same afterwards.
+    let (file, aside) = (newest_blob_file(stopped.newest().join("store")), stopped.data.join("it"));
+    fs::rename(&file, &aside).unwrap();
+    fs::create_dir(&file).unwrap();
+    assert_fails_with(&restore(&stopped.series, &stopped.data.join("new")), "cannot restore");
+    fs::remove_dir(&file).and_then(|()| fs::rename(&aside, &file)).unwrap();
+    assert!(stopped.take(0).unwrap().unread.is_none());
+}
+
+#[test]
+fn a_store_that_has_lost_a_file_or_its_end_is_not_backed_up() {
+    let stopped = Stopped::new();
+    stopped.take(0).unwrap();
+    stopped.add(0..100);
+    let store = stopped.data.join("store");
+    let table = files_in(&store).into_iter().filter(|it| text(it).ends_with(".sst")).max().unwrap();
+    for file in [table, newest_blob_file(store)] {
+        let bytes = fs::read(&file).unwrap();
+        for harm in [cut_short, write_over, lose] {
+            harm(&file);
+            assert!(stopped.take(0).is_err(), "{file:?}");
+            assert_eq!(fs::read_dir(&stopped.series).unwrap().count(), 1);
+        }
+        fs::write(&file, bytes).unwrap();
+    }
+    stopped.take(0).unwrap();
 }
