@@ -13,10 +13,10 @@ use crate::context::{Context, EPOCHS_IN_MEMORY};
 use crate::epoch::Epochs;
 use crate::io::{BySeat, Event};
 use crate::state::page_format::PAGE_BYTES;
-use crate::table::{Entry, Table};
+use crate::table::{Entry, Outline, Table};
 
-/// The batches of spilled entries that one page may take.
-const BATCHES_PER_PAGE: usize = 4;
+/// How many times its own size a page of entries may take to read.
+const READ_PER_PAGE: usize = 4;
 
 /// About what the signatures of a certificate or a verdict take.
 const QUORUM_BYTES: usize = 2 << 10;
@@ -69,15 +69,15 @@ pub(super) fn welcome(cx: &mut Context, epochs: &Epochs, peer: ReplicaId, nonce:
 
 /// What a hand-over says of an entry. A no vote with no certificate is left to the asker's fence, since
 /// anyone can make up those without end.
-pub(super) fn listed(entry: &Entry) -> Option<Listed> {
-    let holding = match entry.is_held() {
+pub(super) fn listed(entry: Outline) -> Option<Listed> {
+    let holding = match entry.is_held {
         true => Holding::Held,
-        false if entry.committed_part().is_some() => Holding::Committed,
+        false if entry.has_committed_part() => Holding::Committed,
         false => Holding::Nothing,
     };
-    let reached = match entry.verdict_says() {
+    let reached = match entry.verdict {
         Some(_) => Reached::Verdict,
-        None => entry.rounds().cert().map_or(Reached::Nothing, Reached::Certificate),
+        None => entry.certified.map_or(Reached::Nothing, Reached::Certificate),
     };
     let listed = Listed { stamp: entry.stamp, holding, reached };
     (holding != Holding::Nothing || reached != Reached::Nothing).then_some(listed)
@@ -134,18 +134,10 @@ pub(super) fn list(
     let until = until.unwrap_or_else(|| table.end(cx));
     let Range { start, end } = stamps_for(cx, peer, asker);
     let end = Stamp { ts: until, ..Stamp::default() }.clamp(start, end);
-    let (mut page, mut passed, mut batches) = (Vec::new(), 0, 0);
-    let mut next = Some(from.clamp(start, end));
-    while let Some(start) = next.filter(|_| passed < LISTED_ENTRIES && batches < BATCHES_PER_PAGE) {
-        batches += 1;
-        next = table.visit(cx, start..end, |entry| {
-            page.extend(listed(entry));
-            passed += 1;
-            if passed < LISTED_ENTRIES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        });
-    }
+    let (outlines, next) = table.outlines(cx, from.clamp(start, end)..end, LISTED_ENTRIES);
     // Even an empty page takes a seek in the store and a sync of the log.
-    cx.spend_work(Party::Replica(peer), batches * PAGE_BYTES + passed * PASSING_WORK_BYTES);
+    cx.spend_work(Party::Replica(peer), PAGE_BYTES + outlines.len() * PASSING_WORK_BYTES);
+    let page = outlines.into_iter().filter_map(listed).collect();
     let hard = cx.gate.hard_state();
     let end = || {
         let hellos = hard.hellos.words().cloned().collect();
@@ -181,7 +173,7 @@ pub(super) fn hand(
         let (one, read_bytes) = found.unwrap_or((nothing, PASSING_WORK_BYTES));
         work_bytes += read_bytes;
         bytes += QUORUM_BYTES + one.part.as_ref().map_or(0, |_| read_bytes);
-        if !handed.is_empty() && bytes.max(work_bytes / BATCHES_PER_PAGE) > PAGE_BYTES {
+        if !handed.is_empty() && bytes.max(work_bytes / READ_PER_PAGE) > PAGE_BYTES {
             break;
         }
         handed.push(one);

@@ -1,13 +1,13 @@
 //! Finding what we lack of the entries that a peer has listed, without bringing back any that are spilled.
 
 use std::collections::BTreeMap;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 
 use ledgerline_protocol::{Decision, Holding, Lack, Listed, Reached, Stamp, Timestamp};
 
 use super::giving;
 use crate::context::Context;
-use crate::table::{Entry, Table};
+use crate::table::{Outline, Table};
 
 /// The entries that are read ahead at once, when one may be spilled.
 const READ_AHEAD: usize = 512;
@@ -25,14 +25,14 @@ impl Ours {
     const NOTHING: Ours =
         Ours { needs_no_part: false, reached: Reached::Nothing, will_commit: false };
 
-    fn of(entry: &Entry) -> Ours {
+    fn of(entry: Outline) -> Ours {
         let listed = giving::listed(entry);
-        let certified = entry.rounds().cert().map(Decision::of_round);
-        let decision = entry.outcome().or(entry.verdict_says()).or(certified);
+        let certified = entry.certified.map(Decision::of_round);
+        let decision = entry.outcome.or(entry.verdict).or(certified);
         Ours {
-            will_commit: entry.part.is_some() && decision == Some(Decision::Commit),
+            will_commit: entry.has_part && decision == Some(Decision::Commit),
             needs_no_part: listed.is_some_and(|it| it.holding != Holding::Nothing)
-                || entry.outcome() == Some(Decision::Abort),
+                || entry.outcome == Some(Decision::Abort),
             reached: listed.map_or(Reached::Nothing, |it| it.reached),
         }
     }
@@ -70,7 +70,7 @@ impl Comparison {
         }
         let ours = match table.may_be_spilled(cx, stamp) {
             true => self.spilled(cx, table, stamp),
-            false => table.get(stamp).map(Ours::of),
+            false => table.get(stamp).map(Outline::of).map(Ours::of),
         };
         Some(ours.unwrap_or(Ours::NOTHING))
     }
@@ -78,14 +78,8 @@ impl Comparison {
     fn spilled(&mut self, cx: &Context, table: &Table, stamp: Stamp) -> Option<Ours> {
         if !self.read.contains(&stamp) {
             let end = Stamp { ts: Timestamp::NEVER, ..stamp };
-            self.entries.clear();
-            let next = table.visit(cx, stamp..end, |entry| {
-                self.entries.insert(entry.stamp, Ours::of(entry));
-                match self.entries.len() < READ_AHEAD {
-                    true => ControlFlow::Continue(()),
-                    false => ControlFlow::Break(()),
-                }
-            });
+            let (outlines, next) = table.outlines(cx, stamp..end, READ_AHEAD);
+            self.entries = outlines.into_iter().map(|it| (it.stamp, Ours::of(it))).collect();
             (self.read, self.reads) = (stamp..next.unwrap_or(end), self.reads + 1);
         }
         self.entries.get(&stamp).copied()

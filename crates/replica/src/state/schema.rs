@@ -34,6 +34,7 @@ pub(crate) const WANTED: u8 = b'n';
 /// A row of [`DATA`] that was lately replaced or deleted, by its key and then by the epoch that did so.
 pub(crate) const REPLACED: [u8; 2] = [b'u', b'v'];
 /// A spilled transaction, by whether it has committed and then by its stamp. A commit's documents follow it.
+/// The outlines of all come last.
 pub(crate) const SPILLED: u8 = b't';
 /// A spilled transaction's add, by its key and then oldest first.
 pub(crate) const SPILLED_ADDS: u8 = b'a';
@@ -157,6 +158,10 @@ fn sortable(stamp: Stamp) -> impl Iterator<Item = u8> {
 
 pub(crate) fn spilled(committed: bool, stamp: Stamp) -> Vec<u8> {
     [SPILLED, committed.into()].into_iter().chain(sortable(stamp)).collect()
+}
+
+pub(crate) fn spilled_outline(stamp: Stamp) -> Vec<u8> {
+    [SPILLED, 2].into_iter().chain(sortable(stamp)).collect()
 }
 
 /// The row of the value that a spilled commit puts with the item at this `place` of its part.

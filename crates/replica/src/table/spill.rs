@@ -12,7 +12,7 @@ use std::ops::{ControlFlow, Range};
 use ledgerline_protocol::{Epoch, Stamp};
 
 use self::rows::all_rows;
-use super::{Entry, Handle, Table};
+use super::{Entry, Handle, Outline, Table};
 use crate::admit::TRANSACTION_BYTES;
 use crate::context::{Content, Context, EPOCHS_IN_MEMORY};
 use crate::io::Event;
@@ -239,6 +239,21 @@ impl Table {
     /// The first batch of the spilled commits in a range.
     pub fn spilled_commits(&self, cx: &Context, stamps: Range<Stamp>) -> Vec<Entry> {
         spilled(cx, true, stamps).0
+    }
+
+    /// Outlines the first so many entries of a range, spilled or not, and says where to go on if there may be more.
+    pub fn outlines(
+        &self,
+        cx: &Context,
+        stamps: Range<Stamp>,
+        most: usize,
+    ) -> (Vec<Outline>, Option<Stamp>) {
+        let mut outlines = rows::outlines(&cx.ledger, stamps.clone(), most);
+        outlines.extend(self.range(stamps).take(most).map(Outline::of));
+        outlines.sort_by_key(|it| it.stamp);
+        outlines.truncate(most);
+        let next = outlines.last().filter(|_| outlines.len() == most).map(|it| it.stamp.next());
+        (outlines, next)
     }
 
     /// Shows `look` the first entries of a range in serial order, spilled or not, until it breaks off or a

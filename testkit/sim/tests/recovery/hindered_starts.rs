@@ -231,7 +231,6 @@ fn made_up_parts_in_a_hand_over_do_not_hold_a_starters_reports_back() {
 }
 
 #[test]
-#[should_panic(expected = "bug 329:")]
 fn a_restart_takes_no_longer_for_unsealed_data_that_the_replica_has() {
     let (mut world, r) = (World::new(Setup::default()), cast()[1]);
     stop_seals(&mut world);
@@ -248,5 +247,23 @@ fn a_restart_takes_no_longer_for_unsealed_data_that_the_replica_has() {
         world.now().since(began)
     };
     let [plain, behind_30_mb] = [0, 60].map(&mut restart_after);
-    assert!(behind_30_mb < plain + ms(500), "bug 329: {plain:?}, and then {behind_30_mb:?}");
+    assert!(behind_30_mb < plain + ms(500), "{plain:?}, and then {behind_30_mb:?}");
+}
+
+/// The simulator replays in no time, so this counts what a replay does.
+#[test]
+#[should_panic(expected = "bug 329:")]
+fn a_restart_does_not_write_the_spill_again() {
+    let (mut world, r) = (World::new(Setup::default()), cast()[1]);
+    stop_seals(&mut world);
+    world.run_for(ms(5_000));
+    for number in 0..60 {
+        save(&mut world, &format!("rec/r0/g/{number}"), &"x".repeat(500_000));
+    }
+    world.run_for(ms(5_000));
+    assert!(world.count(r, Event::Spilled) > 0);
+    world.kill(r);
+    let before = world.count(r, Event::Spilled);
+    start_and_await(&mut world, r);
+    assert_eq!(world.count(r, Event::Spilled), before, "bug 329: it replays all that is unsealed");
 }

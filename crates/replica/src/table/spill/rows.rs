@@ -4,16 +4,19 @@
 //!   by stamp   | entry, and part without documents | document | document | next entry |
 //!                                                       ^          ^
 //!   by key     | small write | ... | put ---------------+   | put -+
+//!
+//!   by stamp   | outline | outline | ...
 //! ```
 //!
-//! So a read loads only the document that it wants, and an epoch comes back in one pass.
+//! So a read loads only the document that it wants, an epoch comes back in one pass, and a hand-over lists
+//! thousands of transactions from a few spans.
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use ledgerline_protocol::{Contents, Item, Part, Stamp, Value, Write, encode};
 
-use super::Entry;
+use super::{Entry, Outline};
 use crate::io::Store;
 use crate::state::Ledger;
 use crate::state::schema::{self, SpilledWrite};
@@ -51,7 +54,23 @@ pub(super) fn all_rows(entry: &Entry) -> impl Iterator<Item = Row> {
     let row = schema::spilled(entry.is_committed(), stamp);
     let committed = entry.committed_part().into_iter();
     let rows = committed.flat_map(move |it| write_rows(stamp, it));
-    rows.chain([(row, encode(&(entry, entry.committed_part().map(Hollow::of))))])
+    let outline = (schema::spilled_outline(stamp), encode(&Outline::of(entry)));
+    rows.chain([(row, encode(&(entry, entry.committed_part().map(Hollow::of)))), outline])
+}
+
+/// The first so many outlines in a range. A lost row fails the ledger.
+pub(super) fn outlines<S: Store + ?Sized>(
+    ledger: &Ledger<S>,
+    stamps: Range<Stamp>,
+    most: usize,
+) -> Vec<Outline> {
+    let rows = schema::spilled_outline(stamps.start)..schema::spilled_outline(stamps.end);
+    let mut outlines = Vec::new();
+    ledger.scan_scratch(&rows, &mut |_, row| {
+        outlines.extend(ledger.parse::<Outline>(row));
+        if outlines.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    outlines
 }
 
 /// A part without its documents.
