@@ -616,8 +616,8 @@ impl Store for RocksStore {
         self.flusher.durable()
     }
 
-    fn leave_seed(&mut self, child: ShardId, applied: Epoch) -> bool {
-        self.poll_seed(child, applied)
+    fn leave_seed(&mut self, child: ShardId, applied: Epoch, is_optional: bool) -> bool {
+        self.poll_seed(child, applied, is_optional)
     }
 
     fn check(&self) -> Result<(), StoreError> {

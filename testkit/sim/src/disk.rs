@@ -190,6 +190,7 @@ struct Contents {
     /// The seeds that this process has begun, and when each will be durable, unless it is.
     seeding: BTreeMap<(ShardId, Epoch), Option<Timestamp>>,
     seed_takes: Duration,
+    lacks_room_for_seeds: bool,
 }
 
 /// A number that a reader can add to.
@@ -357,6 +358,10 @@ impl MemoryStore {
             contents.flushing = Some((contents.written, now + hardware.flush));
             contents.flush_due = now + hardware.flush_every;
         }
+    }
+
+    pub(crate) fn leave_room_for_seeds(&self, has_room: bool) {
+        self.contents_mut().lacks_room_for_seeds = !has_room;
     }
 
     pub(crate) fn is_seeding(&self) -> bool {
@@ -579,8 +584,11 @@ impl Store for MemoryStore {
         claims.find(|(_, moment)| *moment <= contents.flushed).map(|(epoch, _)| *epoch)
     }
 
-    fn leave_seed(&mut self, child: ShardId, applied: Epoch) -> bool {
+    fn leave_seed(&mut self, child: ShardId, applied: Epoch, is_optional: bool) -> bool {
         let contents = &mut *self.contents_mut();
+        if contents.lacks_room_for_seeds {
+            return is_optional;
+        }
         let due = contents.now + contents.seed_takes;
         contents.seeding.entry((child, applied)).or_insert(Some(due)).is_none()
     }

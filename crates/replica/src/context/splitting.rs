@@ -4,7 +4,8 @@
 //! leaves the child a durable copy of its store: the seed.**
 //!
 //! Whoever reports on the child's first epoch has applied exactly the one before. So that epoch's seal shows that 3
-//! honest replicas have left exact seeds, from which the child's other seats can catch up.
+//! honest replicas have left exact seeds, from which the child's other seats can catch up. From then on a seed
+//! only saves a copy, so a parent that has no room for one goes on without.
 
 use ledgerline_protocol::{Epoch, Owned, Seal, Timestamp};
 
@@ -16,11 +17,12 @@ impl<S: Store + ?Sized> Context<S> {
     pub fn poll_seeds_before(&mut self, epoch: Epoch) -> bool {
         let due = self.ledger.metadata().frontier + 1..=epoch;
         let is_due = |child: &_| due.contains(&self.charter.first_epoch(*child));
+        let sealed = self.sealed();
         let are_left = self
             .charter
             .children_of(self.me.shard)
             .filter(is_due)
-            .all(|it| self.ledger.leave_seed(it));
+            .all(|it| self.ledger.leave_seed(it, sealed >= self.charter.first_epoch(it)));
         if !are_left {
             self.wake_by(self.now + STORE_POLL);
         }

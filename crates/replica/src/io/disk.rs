@@ -91,8 +91,9 @@ pub trait Store: 'static {
     fn durable(&self) -> Option<Epoch>;
 
     /// Begins to make a durable copy of the present state, which has `applied` an epoch, for this seat of the
-    /// `child` shard. Says whether that is done. The copy may include what is written until then.
-    fn leave_seed(&mut self, child: ShardId, applied: Epoch) -> bool;
+    /// `child` shard. Says whether that is done. The copy may include what is written until then. One that
+    /// `is_optional` is left out if the disk has no room for it.
+    fn leave_seed(&mut self, child: ShardId, applied: Epoch, is_optional: bool) -> bool;
 
     fn check(&self) -> Result<(), StoreError>;
 }

@@ -268,8 +268,8 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     /// Says whether the store has left `child` a copy of what it holds, if that is anything.
-    pub fn leave_seed(&mut self, child: ShardId) -> bool {
-        self.metadata.seal.is_none() || self.store.leave_seed(child, self.applied())
+    pub fn leave_seed(&mut self, child: ShardId, is_optional: bool) -> bool {
+        self.metadata.seal.is_none() || self.store.leave_seed(child, self.applied(), is_optional)
     }
 
     /// Deletes rows that have been another shard's since the epoch `split`, and keeps no copy of them.

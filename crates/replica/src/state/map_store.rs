@@ -118,7 +118,7 @@ impl Store for Map {
         None
     }
 
-    fn leave_seed(&mut self, _: ledgerline_protocol::ShardId, _: Epoch) -> bool {
+    fn leave_seed(&mut self, _: ledgerline_protocol::ShardId, _: Epoch, _: bool) -> bool {
         false
     }
 

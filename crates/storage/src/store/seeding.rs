@@ -67,7 +67,7 @@ impl Database {
 }
 
 impl RocksStore {
-    pub(super) fn poll_seed(&mut self, child: ShardId, applied: Epoch) -> bool {
+    pub(super) fn poll_seed(&mut self, child: ShardId, applied: Epoch, is_optional: bool) -> bool {
         if let Some(seeding) = self.seeds.get(&(child, applied)) {
             return seeding.get().is_some();
         }
@@ -76,7 +76,7 @@ impl RocksStore {
         }
         if let lacking_bytes @ 1.. = self.database.lacks_for_seed(child, applied) {
             // After a restart or a restore we come by the split again, and the child has the first copy's room.
-            if self.database.has_spent_a_copy(child) {
+            if is_optional || self.database.has_spent_a_copy(child) {
                 return true;
             }
             tracing::error!(

@@ -146,12 +146,12 @@ fn a_seed_that_must_be_copied_from_another_mount_is_checked_and_waits_for_room()
     store = filled(&data.path().join("store"), 40);
     assert!(DataFolder::check_room_to_split(data.path()).is_err());
     volume::resize(data.path(), 30);
-    assert!(!store.leave_seed(ShardId(1), Epoch(1)));
+    assert!(!store.leave_seed(ShardId(1), Epoch(1), false));
     assert_eq!(flush(&mut store), Ok(()));
     assert!(!data.path().join("seeds").exists(), "it has begun a copy that cannot fit");
 
     volume::resize(data.path(), 300);
-    eventually(|| store.leave_seed(ShardId(1), Epoch(1)));
+    eventually(|| store.leave_seed(ShardId(1), Epoch(1), false));
     let seed = RocksStore::open(data.path().join("seeds/1-1"), row_key()).unwrap();
     assert!(seed.get(None, b"d00000").is_some());
 
@@ -160,7 +160,7 @@ fn a_seed_that_must_be_copied_from_another_mount_is_checked_and_waits_for_room()
     volume::resize(data.path(), 100);
     let leave = |epoch| {
         let mut store = RocksStore::open(data.path().join("store"), row_key()).unwrap();
-        store.leave_seed(ShardId(1), Epoch(epoch))
+        store.leave_seed(ShardId(1), Epoch(epoch), false)
     };
     assert!(!leave(2), "the child has yet to take its data");
     fs::rename(data.path().join("seeds/1-1"), data.path().join("child")).unwrap();
@@ -169,20 +169,22 @@ fn a_seed_that_must_be_copied_from_another_mount_is_checked_and_waits_for_room()
 
 /// As after the runbook's restore, which begins with an empty folder.
 #[test]
-#[should_panic(expected = "bug 400:")]
 fn a_parent_that_has_lost_its_folder_needs_no_room_for_a_second_seed() {
-    assert!(volume::has_own_mounts(), "bug 400: the run in its own namespaces has shown it");
+    if !volume::has_own_mounts() {
+        return;
+    }
     let data = TempDir::new().unwrap();
     let [store, seeds] = ["store", "seeds"].map(|name| data.path().join(name));
     volume::mount(data.path(), 300);
     volume::mount(&store, 200);
     let mut parent = filled(&store, 40);
-    eventually(|| parent.leave_seed(ShardId(1), Epoch(1)));
+    eventually(|| parent.leave_seed(ShardId(1), Epoch(1), false));
     drop(parent);
     fs::rename(seeds.join("1-1"), data.path().join("child")).unwrap();
     fs::remove_dir_all(seeds).unwrap();
     volume::resize(data.path(), 100);
 
     let mut restored = RocksStore::open(store, row_key()).unwrap();
-    assert!(restored.leave_seed(ShardId(1), Epoch(1)), "bug 400: it waits for room");
+    assert!(restored.leave_seed(ShardId(1), Epoch(1), true), "it waits for room");
+    assert!(!restored.leave_seed(ShardId(1), Epoch(1), false), "the split may need this seed");
 }

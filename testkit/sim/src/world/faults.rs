@@ -222,6 +222,11 @@ impl World {
         self.node(replica).store.leave_room(bytes, 0);
     }
 
+    /// As if its store were a volume of its own, from which a seed has to be copied.
+    pub fn leave_room_for_seeds(&mut self, replica: ReplicaId, has_room: bool) {
+        self.node(replica).store.leave_room_for_seeds(has_room);
+    }
+
     /// Leaves its disk only what is kept for transactions that add no data.
     pub fn leave_only_the_reserve(&mut self, replica: ReplicaId) {
         self.leave_of_the_reserve(replica, 16 << 20);

@@ -93,7 +93,7 @@ impl Store for MeteredStore {
         Arc::new(MeteredRows(self.0.newest()))
     }
 
-    fn leave_seed(&mut self, _: ledgerline_protocol::ShardId, _: Epoch) -> bool {
+    fn leave_seed(&mut self, _: ledgerline_protocol::ShardId, _: Epoch, _: bool) -> bool {
         unreachable!("no shard is split here")
     }
 

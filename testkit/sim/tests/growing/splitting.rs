@@ -237,6 +237,41 @@ fn a_seat_that_was_down_throughout_catches_up_from_an_older_seed_and_from_peers_
     world.settle();
 }
 
+#[test]
+fn a_parent_that_is_restored_from_before_its_split_needs_no_room_for_a_second_seed() {
+    let (mut world, parent) = (filled(Setup::default()), replica(0, 5));
+    world.run_until_sealed(world.now());
+    let backup = world.disk_image(parent);
+    split(&mut world);
+    until_serving(&mut world, CHILD.replicas());
+    write_all(&mut world, "new");
+    world.run_until_sealed(world.now());
+
+    world.roll_back(parent, &backup);
+    world.leave_room_for_seeds(parent, false);
+    world.start(parent);
+    assert!(world.run_within(ms(30_000), |world| world.health(parent).ready));
+    world.settle();
+}
+
+#[test]
+fn parents_without_room_for_a_seed_go_on_only_once_four_have_left_theirs() {
+    let mut world = filled(Setup::default());
+    world.run_until_sealed(world.now());
+    let cramped = [3, 4, 5].map(|seat| replica(0, seat));
+    cramped.iter().for_each(|it| world.leave_room_for_seeds(*it, false));
+    let begins = split(&mut world);
+    run_to(&mut world, begins + ms(10_000));
+    let first = world.charter().first_epoch(CHILD);
+    assert!(world.seal(PARENT, first).is_none());
+
+    world.leave_room_for_seeds(cramped[0], true);
+    until_serving(&mut world, CHILD.replicas());
+    assert!(world.run_within(ms(30_000), |it| it.health(cramped[2]).applied >= first));
+    keys().for_each(|key| assert_holds(&mut world, &key, "old"));
+    world.settle();
+}
+
 fn list(world: &mut World, shard: ShardId) -> (Scan, Vec<Row>) {
     let range = KeyRange::prefix(format!("stay.by_ward/{}/a/", shard.0));
     let answer = ask(world, Target::Range { range: range.clone().into(), limit: 100 }, None);
