@@ -83,7 +83,8 @@ pub fn run(arguments: Arguments, application: &dyn Application) -> anyhow::Resul
             check_rows(&backup, against.as_deref(), &Arc::new(read_charter(charter)?))?;
             // Last, since the rows of a backup that fails only this can still be rescued.
             let name = backup.path().display();
-            backup.check_files().with_context(|| format!("no replica would start from {name}"))?;
+            let checked = backup.check_files().and_then(|()| backup.owner());
+            checked.with_context(|| format!("no replica would start from {name}"))?;
         }
         Arguments::Export(exporting) => export::export(exporting, application)?,
         Arguments::Tail { data, out } => salvage::write_tail(&data, &out)?,

@@ -221,6 +221,9 @@ fn the_check_fails_a_backup_that_its_replica_would_not_start_from() {
 
     fs::write(&inventory, sound).unwrap();
     printed_by(&check(&cluster, &backup, &[]));
+    let mut markers = fs::read_dir(&backup).unwrap().map(|it| it.unwrap().path());
+    fs::remove_file(markers.find(|it| text(it).contains("/owner-")).unwrap()).unwrap();
+    assert_fails("does not say whose it is");
     fs::write(backup.join("store/stray"), "").unwrap();
     assert_fails("its files are not those that were backed up");
 }
