@@ -164,11 +164,19 @@ fn two_clocks_that_stood_still_in_an_outage_hold_the_shard_until_one_is_set() {
     assert_well_once_set(world);
 }
 
+/// To the five, this is an outage of an hour, after which the liar shows an old time. They must go on then.
 #[test]
-#[should_panic(expected = "bug 155:")]
-fn five_early_clocks_do_no_lasting_harm() {
+fn after_five_early_clocks_a_shard_waits_for_their_time_and_has_lost_nothing() {
     let mut world = after_a_power_cut(5);
     boot(&mut world, &cast(), 0);
     world.run_for(ms(8_000));
-    assert!(saves_within_a_minute(&mut world), "bug 155: the next hour is closed");
+    assert!(!saves_within_a_minute(&mut world), "the next hour is closed");
+
+    cast().into_iter().for_each(|replica| world.crash(replica));
+    world.run_for(ms(HOUR_MS as u64));
+    boot(&mut world, &cast(), 0);
+    world.run_for(ms(8_000));
+    assert_eq!(value_at(&mut world, cast()[5], KEY).as_deref(), Some("saved"));
+    save(&mut world, KEY, "on time");
+    world.settle();
 }

@@ -41,17 +41,19 @@ fn and_one_in_which_it_holds_a_change_to_the_charter() {
 }
 
 #[test]
-#[should_panic(expected = "bug 158:")]
-fn one_of_four_may_restart() {
+fn one_of_four_that_restarts_waits_for_a_fifth() {
     let (mut world, [l, r, down, ..]) = (with_a_sealed_record(), cast());
     world.take_over(l);
     world.crash(down);
     save(&mut world, KEY, "by four");
     world.restart(r);
-    assert!(saves_within_a_minute(&mut world), "bug 158: it is {:?}", world.phase(r));
+    assert!(!world.run_within(ms(60_000), |world| has_started(world, r)));
+    world.start(down);
+    assert!(saves_within_a_minute(&mut world), "it is {:?}", world.phase(r));
+    assert!(has_started(&world, r));
 }
 
-/// Why it may not: to R, A and B this is the run above. But R's disk is old, and the two that are silent are honest.
+/// Why it must: to R, A and B this is the run above. But R's disk is old, and the two that are silent are honest.
 #[test]
 fn one_of_four_that_restarts_may_have_forgotten_a_saved_write() {
     let (mut world, [l, r, a, b, c, d]) = (with_a_sealed_record(), cast());
