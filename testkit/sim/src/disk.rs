@@ -408,7 +408,8 @@ impl MemoryStore {
         let sizes =
             rows.filter_map(|(key, row)| Some(key.len() + value_at(row, contents.written)?.len()));
         let used_bytes = sizes.sum::<usize>() as u64;
-        contents.space = Some(Space { used_bytes, free_bytes, reserve_bytes, ..Space::ENDLESS });
+        let space = Space { used_bytes, free_bytes, reserve_bytes, ..Space::ENDLESS };
+        contents.space = Some(Space { split_bytes: used_bytes, ..space });
     }
 
     pub(crate) fn make_room(&self) {

@@ -7,12 +7,19 @@
 //! honest replicas have left exact seeds, from which the child's other seats can catch up. From then on a seed
 //! only saves a copy, so a parent that has no room for one goes on without.
 
-use ledgerline_protocol::{Epoch, Owned, Seal, Timestamp};
+use ledgerline_protocol::{Epoch, Owned, Seal, Terms, Timestamp};
 
 use super::{Context, STORE_POLL};
 use crate::io::Store;
 
 impl<S: Store + ?Sized> Context<S> {
+    /// Whether our disk could hold the children that `terms` would give us. A split cannot be called off.
+    pub fn has_room_for_splits(&self, terms: &Terms) -> bool {
+        let new = terms.splits.iter().skip(self.charter.terms().splits.len());
+        let children = new.filter(|it| it.parent == self.me.shard.0).count();
+        self.ledger.room.takes_children(children as u64)
+    }
+
     /// Whether we may go on to `epoch`. If a seed is due first, we begin it, and look again soon.
     pub fn poll_seeds_before(&mut self, epoch: Epoch) -> bool {
         let due = self.ledger.metadata().frontier + 1..=epoch;

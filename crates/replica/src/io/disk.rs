@@ -144,11 +144,18 @@ pub struct Space {
     pub reserve_bytes: u64,
     /// How much more it can take at all, and leave the replica enough to idle and to start again.
     pub left_bytes: u64,
+    /// How much of what is free a child shard's store would take, if it began on our files.
+    pub split_bytes: u64,
 }
 
 impl Space {
-    pub const ENDLESS: Space =
-        Space { used_bytes: 0, free_bytes: u64::MAX, reserve_bytes: 0, left_bytes: u64::MAX };
+    pub const ENDLESS: Space = Space {
+        used_bytes: 0,
+        free_bytes: u64::MAX,
+        reserve_bytes: 0,
+        left_bytes: u64::MAX,
+        split_bytes: 0,
+    };
 }
 
 /// How a [`Store::scan_within`] went.

@@ -223,6 +223,12 @@ impl Room {
         2 * (self.logged_bytes.max(held_bytes) + weight(part)) <= self.space.left_bytes
     }
 
+    /// Whether we and so many `children` that begin on our files could all take new data.
+    pub fn takes_children(&self, children: u64) -> bool {
+        let Space { free_bytes, reserve_bytes, split_bytes, .. } = self.space;
+        children == 0 || children * split_bytes + reserve_bytes <= free_bytes
+    }
+
     /// How many pages of a copy may be on their way. A page may be twice its limit, and as many may have come since
     /// the disk was measured.
     pub fn pages(&self) -> usize {

@@ -78,6 +78,9 @@ pub(super) fn admit(cx: &mut Context, Case { header, part, .. }: Case) -> Result
     if change.as_ref().is_some_and(|(_, change)| !cx.levels.contains(change.terms.level)) {
         return Err(Objection::Abort(Reason::Level));
     }
+    if change.as_ref().is_some_and(|(_, change)| !cx.has_room_for_splits(&change.terms)) {
+        return Err(Objection::Abort(Reason::NoRoom));
+    }
     if change.is_some_and(|(_, change)| cx.is_premature(header, &change.terms)) {
         return Err(Objection::Abort(Reason::Succession));
     }

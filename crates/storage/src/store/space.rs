@@ -131,7 +131,9 @@ impl Gauge {
         let kept_bytes = LAST_BYTES + self.ballast_bytes.load(Relaxed).min(LAST_BYTES);
         let left_bytes =
             self.unused_bytes(rocks).saturating_sub(self.unflushed_bytes() + kept_bytes);
-        Space { used_bytes, free_bytes, reserve_bytes: LEAST_RESERVE_BYTES + share, left_bytes }
+        let reserve_bytes = LEAST_RESERVE_BYTES + share;
+        let split_bytes = self.table_bytes.load(Relaxed) + LEAST_SLACK_BYTES;
+        Space { used_bytes, free_bytes, reserve_bytes, left_bytes, split_bytes }
     }
 
     pub fn trim_ballast(&self, rocks: &DB, space: Space) {

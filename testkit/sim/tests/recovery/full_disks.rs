@@ -298,7 +298,6 @@ fn a_member_that_deletes_until_it_is_refused_leaves_the_reserve_for_a_change_to_
 
 /// As `submit --force` sends it, although no replica of the child waits.
 #[test]
-#[should_panic(expected = "bug 369:")]
 fn a_split_is_refused_if_the_disks_cannot_hold_both_halves() {
     let (mut world, [replica, ..]) = (World::new(Setup::default()), cast());
     let header = save(&mut world, KEY, &"x".repeat(500_000));
@@ -307,9 +306,15 @@ fn a_split_is_refused_if_the_disks_cannot_hold_both_halves() {
     cast().into_iter().for_each(|replica| world.leave_room(replica, stored / 2));
     let mut terms = world.next_terms(world.now() + ms(5_000));
     World::split_in(&mut terms, replica.shard);
-    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
-    let done = world.commit(&change);
-    assert!(!matches!(done, Done::Committed { .. }), "bug 369: nothing checks the room");
+    let proposal = world.propose(terms);
+    let change = proposal.submission(AUTHOR, world.now() + ms(2));
+    assert_no_room(&world.commit(&change));
+
+    // Two small disks stop no write, and so no split.
+    cast()[2..].iter().for_each(|replica| world.leave_room(*replica, 2 * stored));
+    world.run_for(ms(100));
+    let change = proposal.submission(AUTHOR, world.now() + ms(2));
+    assert_saved(&world.commit(&change));
 }
 
 #[test]
