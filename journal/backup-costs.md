@@ -31,7 +31,7 @@ took half a second, so a small store is still read whole and bug 242's test is u
 
 | who | when | what follows |
 |---|---|---|
-| the next `take` | at once, if the file is gone or has another length, time or inode | It is copied or read again |
+| the next `take` | at once, if the file is gone or has another length, time or inode | It is copied or read again. If it is gone or altered, [as in the next row](bugs/640-damage-that-a-backup-knew-of.md) |
 | a later `take` | within `--reread-every` | It reads all the others too, copies the damaged ones again, and warns |
 | `check`, `restore`, `export` | whenever they run, since they read everything | They refuse, and delete the series' `last-read`, so the next `take` reads everything |
 | the restored replica | before it opens the store | It empties the store, and copies from its peers |

@@ -37,8 +37,8 @@ With the volumes full, all six replicas were killed and restarted twice, and the
 no volume held more than 1,605 MB then. All 50,255 saved documents were read back.
 
 **Those restarts took minutes,** with the old layout as with the new: 255 s for 369 MB before, and about 200 and 375 s for 502 MB after, on four cores that up to
-twelve such replicas shared. A hand-over reads every spilled document to list its stamp, and the asker reads its own to compare, once for each peer. See
-[bug 329](bugs/329-slow-start-behind-held-up-seals.md). The documents now lie apart, so a list could leave them unread, but rows that share a span are read together. We have not tried that.
+twelve such replicas shared. A hand-over read every spilled document to list its stamp, and the asker read its own to compare, once for each peer.
+Lists now go by small rows of their own: see [bug 329](bugs/329-slow-start-behind-held-up-seals.md).
 
 ## The alert
 

@@ -36,6 +36,17 @@ for a read whose watermark was that old. The expected failure then passed, thoug
 those refusals to a shard that had been free of them. And by its reading, a replica that is taking a full copy might prune history before an add
 in it has arrived. That could hide a lost row, and we had not ruled it out.
 
+**Why a day's empty seals still cost a day's room.** We looked again at level 3, which may change the protocol. One seal for a whole gap is not simple:
+
+- A report holds the digest of the one before, so a day's chain is 86,400 hashes for whoever checks it. It would have to skip.
+- The history has a row for each epoch. Pages of it count only if peers' digests match, so replicas must agree on where each run begins and ends.
+  But each cuts its own runs, by its clock and by what it holds, and no consensus could settle that.
+- Leaving out all empty epochs needs no such agreement. But feeds, copies, the look-back for conflicts and `backup check` tell a lost row
+  from an empty epoch only by its seal. Each would need a new proof of absence, beside the old one for level 2.
+- It would not help a shard that idles, as in [370](370-seals-spend-the-reserve.md), unless each new seal replaced the last one's row.
+
+Keeping signatures only on the last seal of a run would save most of the 2.3 KB. That still grows with the day, and a copy verifies each seal of a page by itself.
+
 **Tests.** `sealing_the_time_of_an_outage_fits_in_the_room_that_is_left`,
 `with_little_room_missed_time_is_all_sealed_soon_after_the_last_receipts_have_expired`,
 `with_no_room_a_shard_seals_all_the_time_that_it_missed_as_fast_as_it_prunes` and

@@ -1,6 +1,7 @@
 # 155. Five or six early clocks close the future, and the shard takes no write until it comes
 
-**Open.** Three or four that boot early now do no lasting harm by themselves, if they are set in time. For five or six, no rule among a shard's replicas can help.
+**A limit** for five or six, which [the guarantees](../../docs/concepts/guarantees.md#beyond-the-assumptions) state. **Open** for three or four
+beside another fault, or that stay early. By themselves, and if they are set in time, those do no lasting harm.
 
 **How it showed.** It is what was left of [bug 43](43-clocks-ahead.md). An independent check saw that three early clocks
 were enough.
@@ -46,5 +47,14 @@ seal. Other shards' clocks could, where there are any and they did not share the
 would wait for another's. So could operators' consent to a long jump, but then no shard would return from an outage
 unattended.
 
-**Tests.** `clocks_ahead.rs`, in which `five_early_clocks_do_no_lasting_harm` is expected to fail, and on real processes
+**An independent check** upheld the argument for five, and added a step. It showed that the shard must serve at the early time, but not that it
+must stop once the clocks are set. In the outage it must save a write. So it saves that write in the other run too, and promise 2 puts every
+later one after it, whether or not the epochs between are sealed. Later writes must then wait, or bear false times. A shard could keep its
+lead over its clocks for good, but a transaction has one time in all its shards, so five clocks could then move the whole consortium's time.
+
+The argument does not cover three or four. A shard could close an epoch only once five clocks have passed it, or all but one of those that
+it hears. That is untried, and has to survive the slow links that broke the wrong guess above.
+
+**Tests.** `clocks_ahead.rs`. There `after_five_early_clocks_a_shard_waits_for_their_time_and_has_lost_nothing` shows the limit, and
+`and_while_three_clocks_leap_under_running_replicas` is expected to fail. On real processes,
 `a_shard_that_boots_with_four_early_clocks_says_why_it_waits_and_serves_once_they_are_set`.

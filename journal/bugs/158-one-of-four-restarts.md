@@ -1,6 +1,7 @@
 # 158. If one of only four working replicas restarts, the shard waits for a fifth
 
-**Open.** No safe rule can mend it, while an old disk is tolerated beside a liar.
+**A limit,** which [the guarantees](../../docs/concepts/guarantees.md#what-is-promised) state. After a crash no safe rule can mend it, while an
+old disk is tolerated beside a liar.
 
 **How it showed.** The manual gave it as a limit, and an independent reading of the promises pointed out that it breaks
 the fourth. A split's child with four replicas waits in the same way, and so does a shard that loses a disk beside a
@@ -30,5 +31,14 @@ has one liar and one old disk, which is allowed.
 | A counter that cannot be rolled back, as in a TPM | It tells the runs apart, but is a new assumption about every member's hardware |
 | Seven replicas, of which five vote and four hand over | It would do, but a shard has six |
 
-**Tests.** `one_of_four_may_restart` is the first run, and is expected to fail.
+**An independent check** upheld the argument, and tried two more ways round.
+
+- *R tells A and B that it will vote only with them, while the four are alone.* To be released, R needs either one of them, so that R, L, C
+  and D could not go on without A and B, or only L, C and D, which gives the second run again.
+- *R takes leave of its peers.* This one seems to work, so the argument covers only a crash. A replica that is told to stop signs its last
+  position, and names three peers, which keep that. It may start on those three if its log ends there, and none knows of a later start. Any other
+  start takes four of five peers, so two of the three, of which one is honest and sound. It is only argued. It would be a second way to
+  start, with a fence from four clocks, for a stop that an operator can put off. So it is not built.
+
+**Tests.** `one_of_four_that_restarts_waits_for_a_fifth` is the first run, and
 `one_of_four_that_restarts_may_have_forgotten_a_saved_write` is the second.

@@ -23,6 +23,9 @@ period's history leaves nothing, since its seals then come and go within the res
 serves for hours. A period that is longer than the default is provided for only six hours ahead, so that one of years does not halve a disk.
 To force merges on a full disk was not built: replicas that share one would each begin theirs in the same room.
 
+An idle shard seals each epoch as it closes, so one seal for a run would not help. The history would have to leave empty epochs out, which
+[is not simple](152-empty-seals.md).
+
 **Cost.** In its first six hours a shard is full up to 84 MiB sooner.
 
 **Tests.** `new_data_leaves_room_for_the_seals_of_the_first_retention_period` passes.

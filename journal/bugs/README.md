@@ -182,10 +182,10 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [152. A shard that was switched off fills its disks with empty seals](152-empty-seals.md) (**open**)
 - [153. A replica whose disk is over half full cannot take a full copy](153-copy-fills-the-disk.md)
 - [154. Two replicas that booted with early clocks stopped the other four](154-two-early-clocks.md)
-- [155. Five or six early clocks close the future, and the shard takes no write until it comes](155-many-early-clocks.md) (**open**)
+- [155. Five or six early clocks close the future, and the shard takes no write until it comes](155-many-early-clocks.md) (a limit, and **open** for three or four)
 - [156. Four working replicas could wait for each other over a change to the charter](156-doubt-in-a-gap.md)
 - [157. With short epochs and a slow flush, a replica can stay just too far behind to serve](157-four-epochs-behind.md)
-- [158. If one of only four working replicas restarts, the shard waits for a fifth](158-one-of-four-restarts.md) (**open**)
+- [158. If one of only four working replicas restarts, the shard waits for a fifth](158-one-of-four-restarts.md) (a limit)
 - [159. A key replacement or a split can leave the data on two disks, from which no one may copy](159-two-honest-disks.md) (**open**)
 - [160. One member can fill a shard's disks, and stop everyone's writes](160-one-member-fills-the-disks.md)
 - [161. One shard's outage stops the others' seals, and during a change to the charter their writes](161-outage-spreads.md) (**open**)
@@ -358,7 +358,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [326. After a lost shard, an import from since its backup doubled or skipped lines if it was repeated](326-import-torn-from-its-mark.md)
 - [327. A file from an earlier `give-back` had later losses count as erased](327-old-file-ended-a-later-wait.md)
 - [328. After a reload, a hospital could bill under a key that its insurer had destroyed](328-reload-billed-under-an-erased-key.md)
-- [329. While seals are held up, a restart takes longer with all that has committed since](329-slow-start-behind-held-up-seals.md) (**open**)
+- [329. While seals are held up, a restart takes longer with all that has committed since](329-slow-start-behind-held-up-seals.md) (**open** in part)
 - [330. A denied bill that was corrected was paid beside the bill that took its place](330-denied-bill-corrected.md)
 - [331. A late charge was paid again in a copy or a new bill, and refused in a replacement](331-late-charge-billed-again.md)
 - [332. An account's paid nights were not seen, and were paid again](332-nights-not-seen.md)
@@ -398,7 +398,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [366. A reissue, or a void with an unreadable time, undid a newer correction](366-entry-of-no-known-time.md)
 - [367. A FHIR `transaction` held fewer Claims than it had](367-fewer-claims-in-a-transaction.md)
 - [368. Keys that the last release gave up as lost passed for erased](368-old-loss-passed-for-an-erasure.md)
-- [369. A split can leave both halves without room for new data](369-split-without-room.md) (**open**)
+- [369. A split can leave both halves without room for new data](369-split-without-room.md)
 - [370. A small shard that is full spends its reserve on empty seals](370-seals-spend-the-reserve.md) (**open**)
 - [371. Restarts under load fill the disk of a replica that has stopped storing](371-restarts-fill-the-disk.md)
 - [372. A keyed transaction at the limit of 3,000 items was always denied](372-twin-over-the-item-limit.md)
@@ -429,7 +429,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [397. After a reload and a lost keyring, a new claim that was garbled passed for lost](397-garbled-claim-passed-for-lost.md)
 - [398. The simulator failed two disks at once, and demanded that the shard recover](398-two-disks-in-a-millisecond.md)
 - [399. In a loaded consortium, a client's first keyed call needs shards that it does not touch](399-keyed-calls-need-unrelated-shards.md) (**open**)
-- [400. A parent that came by its split again waited for ever for room for a second seed](400-second-seed.md) (**open**)
+- [400. A parent that came by its split again waited for ever for room for a second seed](400-second-seed.md)
 - [401. A restore left the records on a new volume open to other users](401-restored-volume-readable.md)
 - [402. The room that a young shard keeps for seals was denied to seals](402-seals-denied-their-room.md)
 - [403. An exact duplicate was paid twice](403-exact-duplicate.md)
@@ -457,6 +457,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [420. A listing's bound was compared as text, and a FHIR search refused ordinary times](420-bounds-as-text.md)
 - [459. A voided ruling with no note kept its deductible at another hospital](459-unnoted-void-at-another-hospital.md)
 - [465. Small pages of `/v1/scan` still showed a state that never was](465-small-pages-of-several-moments.md)
+- [640. A backup passed over damage that it had seen, or could have seen for nothing](640-damage-that-a-backup-knew-of.md)
 - [466. `backup export` checked nothing if the inventory was damaged too](466-export-without-an-inventory.md)
 - [467. A hospital could be seated by giving it another role](467-former-hospital-seated.md)
 - [468. Code that read through a joined function could still undo another's update](468-read-through-a-joined-function.md)
