@@ -196,3 +196,14 @@ hand-over needs no copy. The wait is endless only if every peer that has the epo
 |---|---|
 | Three tests of bugs 171 and 173 were moved to level 3 | **Eased.** At level 2 all three failed, with 807, 842 and 108 calls shed, and only the second had an expected failure. Two now run at both levels again, one of them at three distances. The third is an expected failure at level 2 ([520](bugs/520-no-reports-below-level-3.md)), and may shed at most 30 |
 | `one_member_cannot_have_the_jobs_of_others_capped` allows the attacker 2 large parts, and not 1 | **Eased by one job, and it catches the same.** With a shift of 50 ms it is 1 again. With 25, the last is judged 3 ms later, when the attacker's budget has just reopened. Without that budget 9 are served, and the test fails. The rival's part must still be served. Its comment had the wrong numbers |
+
+### The tests of priority
+
+[An independent check](checking-priority.md) read both changes, and ran the tests as they now are.
+
+| change | verdict |
+|---|---|
+| Bug 166's test was moved to level 3, and must pass | **Honest.** Its load and its demand are the same, and the fix is a change of protocol. But no test that is usually run showed that level 2 keeps the bug. **Restored:** `nor_do_they_at_level_2` is an expected failure |
+| Bug 168's expected failure gave way to three tests at a third of a record's capacity, and one at the old rate | **Weaker, and openly so. It is a limit, and no fix:** the old load fails as it did. That load was all that a record takes, so 99.9% could not be had. The new load follows the measured capacity, but the demand of 3.5 round trips keeps it from shrinking unseen. The test at the old rate allows four fifths to fail, so it would miss a small loss. Nothing tests half of the capacity, where real traces lost 5 and 22% |
+| The manual's limit | **True of the simulator,** whose replicas take no time. Real processes on a loaded machine took 20 updates a second at 10 ms, and not 33. The manual now says that busy machines take fewer |
+| The tests of hostile writers allow a twentieth more failures than the control | **Too easy.** On one seed that hid [a real loss](bugs/593-false-ages-with-priority.md), which now has an expected failure |

@@ -89,10 +89,12 @@ of about 135 at 10 ms, 48 at 30 ms and 20 at 70 ms.
 
 Members that may write a record could already fail its updates, and still can. With false ages and a reader's priority they
 failed 91 and 46, against 85 and 40. That is near what two draws differ by, but it was on the worse side in each of our runs, and
-the tests allow a twentieth of the calls. No attack on priority has been run on real processes, and no random seed sends it.
+the tests allow a twentieth of the calls. [More seeds](checking-priority.md) later showed that it is no noise.
+No attack on priority has been run on real processes.
 
 **What a hostile reader gains.** It can refuse a busy key's writes for 400 ms in each second, at no cost to itself. Those writes
-are late, and a key that only gets blind writes loses 40% of its capacity. A key with no unsealed write is out of its reach.
+are late, and a key that only gets blind writes loses 40% of its capacity. We thought that a key with no unsealed write was
+out of its reach, but [through a range it was not](bugs/591-priority-on-a-wide-range.md).
 
 ## What was not deleted
 

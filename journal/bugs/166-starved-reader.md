@@ -11,4 +11,4 @@ place, and a put that has read nothing takes no turn.
 before, but let any hostile reader delay every write. A consortium that stays at level 2 keeps the bug.
 
 **Test.** `four_members_that_keep_putting_a_record_starve_no_one_who_reads_it`, now at level 3, and on real processes
-`members_that_keep_putting_records_starve_no_read_scan_or_update`.
+`members_that_keep_putting_records_starve_no_read_scan_or_update`. `nor_do_they_at_level_2` is expected to fail.

@@ -197,6 +197,10 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [167. Calls that debit an account with a credit limit never shared a batch](167-debits-go-alone.md) (**open**)
 - [168. Calls that each update two busy records often end as conflicts](168-two-busy-records.md) (a stated limit)
 - [590. A record that is past its capacity can fail its readers](590-readers-of-a-full-record.md) (**open**)
+- [591. One reader's priority on a wide range could waste two fifths of a shard](591-priority-on-a-wide-range.md) (**open** in part)
+- [592. A request for priority kept the memory of the keys that it was refused](592-memory-of-refused-keys.md)
+- [593. Hostile writers with false ages gain by a reader's priority](593-false-ages-with-priority.md) (**open**)
+- [594. Slots cost a slow write in many shards several attempts](594-slow-writes-and-slots.md) (**open**)
 - [169. A member on a narrow link could not save a large value, or many at once](169-narrow-uplink.md) (**open**)
 - [170. A member on a narrow link could not read a large value](170-narrow-downlink.md) (**open**)
 - [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md)

@@ -14,6 +14,7 @@ mod operations;
 mod outage;
 mod paths;
 mod plan;
+mod priority;
 mod restarts;
 mod revivals;
 mod sweep;
@@ -68,6 +69,8 @@ enum Action {
     /// A move of the attacker's, against this replica or any.
     Scheme(Option<ReplicaId>),
     Attack(Move),
+    /// A hostile member asks for priority.
+    Press,
     Fault,
     FillDisks,
     PutOut(ReplicaId),
@@ -198,6 +201,7 @@ impl Run {
             }
         }
         self.schedule_changes();
+        self.schedule_pressing();
         self.schedule_backups();
         if self.plan.setup.seed % HOGGED_ONE_IN == 1 {
             self.schedule(storm / 4, Action::Attack(attack_scripts::Move::Hog(0)));
@@ -268,6 +272,7 @@ impl Run {
             Action::Begin(operation) => self.begin_operation(*operation),
             Action::Scheme(victim) => self.scheme(victim),
             Action::Attack(next) => self.make_move(next),
+            Action::Press => self.press(),
             Action::Fault => self.strike(),
             Action::FillDisks => self.fill_disks(),
             Action::PutOut(victim) => self.put_out(victim),
@@ -316,7 +321,7 @@ impl Run {
         self.finish_operations();
         self.straddle_replacement();
         self.world.settle();
-        if !self.world.charter().level().is_first() {
+        if self.world.charter().level() > self.plan.setup.level {
             self.coverage.add(paths::Path::LevelRaised);
         }
         self.resolve_unknowns();

@@ -324,24 +324,26 @@ impl Policy {
         &mut self,
         (header, part): (&Header, &Part),
         usage: &Usage,
-        timing: &Timing,
-        now: Timestamp,
+        is_busy: impl Fn(&Key) -> bool,
+        (timing, now): (&Timing, Timestamp),
     ) -> Result<(), Objection> {
         let (author, ts) = (header.author(), header.ts());
         if self.priorities.is_empty()
             || !Priority::slot(timing, ts).contains(&ts)
             || usage.queued_at.is_some()
-            || !self.priorities.bar(author, part)
-            || part.charter_record().is_some()
         {
             return Ok(());
         }
+        let Some(bar) = self.priorities.bar(author, part, is_busy) else { return Ok(()) };
         let reservations = self.reservations(now);
         let mut writes = part.items.iter().filter(|item| item.access() == Access::Write);
-        match writes.any(|item| reservations.owner(&item.key) == Some(author)) {
-            true => Ok(()),
-            false => Err(Objection::Abort(Reason::Priority)),
-        }
+        let is_exempt = part.charter_record().is_some()
+            || writes.any(|item| reservations.owner(&item.key) == Some(author));
+        // By our own clock, or an author could begin the count again with each stamp.
+        let slot = Priority::slot(timing, now).start;
+        let yields = !is_exempt
+            && (bar == priorities::Bar::BusyKey || self.priorities.may_refuse_quiet_write(slot));
+        if yields { Err(Objection::Abort(Reason::Priority)) } else { Ok(()) }
     }
 
     /// We have voted, no if there is a `reason`. Only a yes keeps the permit.

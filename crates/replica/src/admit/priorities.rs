@@ -10,7 +10,7 @@ use ledgerline_protocol::{
     Access, Address, Item, Key, MemberId, Part, Priority, Tag, Timestamp, Use,
 };
 
-use super::limits::PRIORITY_KEYS;
+use super::limits::{PRIORITY_KEYS, QUIET_WRITES_REFUSED};
 use super::{Allowance, Taken};
 
 /// A connection, and its number for the call.
@@ -33,12 +33,22 @@ impl Holders {
     }
 }
 
+/// Why a part is to make way.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Bar {
+    /// It only writes quiet keys in a range that has priority, as an insert does.
+    QuietKey,
+    BusyKey,
+}
+
 #[derive(Default)]
 pub(crate) struct Priorities {
     calls: BTreeMap<Call, Asked>,
     lapses: BTreeSet<(Timestamp, Call)>,
     keys: HashMap<Key, Holders>,
     allowance: Allowance<PRIORITY_KEYS>,
+    /// When the latest slot began, and the writes of quiet keys that have been refused for it.
+    refused: (Timestamp, usize),
 }
 
 impl Priorities {
@@ -47,7 +57,15 @@ impl Priorities {
     }
 
     /// For a call that has none. It gets none if its member has too many.
-    pub fn begin(&mut self, call: Call, member: MemberId, priority: Priority, until: Timestamp) {
+    pub fn begin(
+        &mut self,
+        call: Call,
+        member: MemberId,
+        mut priority: Priority,
+        until: Timestamp,
+    ) {
+        // Only the keys that are left are counted, however many it came with.
+        priority.0.shrink_to_fit();
         let count = priority.0.len();
         let Some(_keys) = self.allowance.take(member, count).filter(|_| count > 0) else { return };
         for (key, how) in &priority.0 {
@@ -83,22 +101,38 @@ impl Priorities {
 
     /// Whether a part writes what some call has priority at, and is not itself such a call's. Those race each other,
     /// or two that each read what the other writes would both lose the whole slot.
-    pub fn bar(&self, author: MemberId, part: &Part) -> bool {
-        part.items.iter().any(|item| self.bar_item(item)) && !self.is_held_by(author, part)
+    pub fn bar(
+        &self,
+        author: MemberId,
+        part: &Part,
+        is_busy: impl Fn(&Key) -> bool,
+    ) -> Option<Bar> {
+        let bars = part.items.iter().filter_map(|item| self.bar_item(item, &is_busy));
+        bars.max().filter(|_| !self.is_held_by(author, part))
     }
 
     /// Once an update has kept losing too, the record's turns are all needed, and no reader may take any.
-    fn bar_item(&self, item: &Item) -> bool {
+    fn bar_item(&self, item: &Item, is_busy: impl Fn(&Key) -> bool) -> Option<Bar> {
         let any = |name: &str, how| self.keys.get(name).is_some_and(|it| it.any(how));
-        let key = item.key.as_str();
+        let (key, is_blind) = (item.key.as_str(), item.read.is_none());
         match item.access() {
-            Access::Read | Access::Add => false,
-            Access::Write if any(key, Use::Update) => item.read.is_none(),
-            Access::Write if item.read.is_none() && any(key, Use::Wait) => true,
-            Access::Write => {
-                any(key, Use::Read) || item.key.prefixes().any(|it| any(it, Use::Scan))
+            Access::Read | Access::Add => None,
+            Access::Write if any(key, Use::Update) => is_blind.then_some(Bar::BusyKey),
+            Access::Write if any(key, Use::Read) || is_blind && any(key, Use::Wait) => {
+                Some(Bar::BusyKey)
             }
+            Access::Write if item.key.prefixes().any(|it| any(it, Use::Scan)) => {
+                Some(if is_busy(&item.key) { Bar::BusyKey } else { Bar::QuietKey })
+            }
+            Access::Write => None,
         }
+    }
+
+    /// Counts one more write of quiet keys as refused in the slot that begins at `slot`, unless too many have been.
+    pub fn may_refuse_quiet_write(&mut self, slot: Timestamp) -> bool {
+        let so_far = if self.refused.0 == slot { self.refused.1 } else { 0 };
+        self.refused = (slot, so_far + 1);
+        so_far < QUIET_WRITES_REFUSED
     }
 
     fn is_held_by(&self, author: MemberId, part: &Part) -> bool {
@@ -114,5 +148,21 @@ impl Priorities {
     /// Whether a turn at `key` would be of no use to anyone in a slot.
     pub fn suspend_turns(&self, key: &Key) -> bool {
         self.keys.get(key).is_some_and(|it| it.any(Use::Read) && !it.any(Use::Update))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 592.
+    #[test]
+    fn a_call_keeps_no_room_for_the_keys_that_it_was_refused() {
+        let mut uses = vec![(Key::from("rec/r0/g/x"), Use::Read); 1_000];
+        uses.truncate(1);
+        let (mut priorities, member) = (Priorities::default(), MemberId(0));
+        let call = (Address::Member { member, connection: 0 }, 0);
+        priorities.begin(call, member, Priority(uses), Timestamp::NEVER);
+        assert_eq!(priorities.end(call).unwrap().0.capacity(), 1);
     }
 }

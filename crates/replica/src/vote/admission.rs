@@ -99,7 +99,8 @@ pub(super) fn admit_to_keys(
 ) -> Result<(), Objection> {
     let Case { handle, header, part, .. } = case;
     let usage = &table[handle].pending.usage;
-    cx.policy.yield_to_priority((header, part), usage, cx.charter.timing(), cx.now)?;
+    let is_busy = |key: &_| cx.ledger.locks().changes(key).next().is_some();
+    cx.policy.yield_to_priority((header, part), usage, is_busy, (cx.charter.timing(), cx.now))?;
     // The locks are counted, and not visited.
     let locks = if case.locks == Quick::AskExactly { cx.ledger.locks().count(part) } else { 0 };
     waiting::require_unswamped(cx, table, case, locks)?;

@@ -61,7 +61,7 @@ impl Run {
         raw(if is_hostile { header.author() } else { HOSTILE_MEMBERS[0] })
     }
 
-    fn some_of(&mut self, shard: ShardId) -> Vec<ReplicaId> {
+    pub(super) fn some_of(&mut self, shard: ShardId) -> Vec<ReplicaId> {
         let share = self.dice.pick(&[0.3, 0.6, 1.0]);
         shard.replicas().filter(|_| self.dice.chance(share)).collect()
     }

@@ -21,10 +21,14 @@ const MIXED_ONE_IN: u64 = 9;
 /// One in so many has changes to the retention period.
 const RETAINING_ONE_IN: u64 = 13;
 
+pub(super) fn may_mix_builds(seed: u64) -> bool {
+    seed % MIXED_ONE_IN == 4
+}
+
 impl Run {
     /// Two replicas that stop as too old are more faults than a fair run has.
-    fn has_mixed_builds(&self) -> bool {
-        self.plan.setup.seed % MIXED_ONE_IN == 4 && !self.plan.is_fair && self.plan.out.is_empty()
+    pub(super) fn has_mixed_builds(&self) -> bool {
+        may_mix_builds(self.plan.setup.seed) && !self.plan.is_fair && self.plan.out.is_empty()
     }
 
     fn changes_retention(&self) -> bool {

@@ -5,9 +5,9 @@ use std::time::Duration;
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::{Breadth, Done, Doubt, Goal};
 use ledgerline_protocol::{
-    Answer, Check, Draft, Entry, Epoch, FeedQuery, Header, Key, KeyRange, MemberId, Place, Query,
-    Reason, Refusal, Scan, ShardId, Submission, Target, Timestamp, Value, Version, Violation,
-    Write, scan_version,
+    Answer, Check, Draft, Entry, Epoch, FeedQuery, Header, Key, KeyRange, Level, MemberId, Place,
+    Query, Reason, Refusal, Scan, ShardId, Submission, Tag, Target, Timestamp, Use, Value, Version,
+    Violation, Write, scan_version,
 };
 
 use super::paths::Path;
@@ -89,6 +89,19 @@ impl Operation {
 
     fn read(&mut self, key: &Key) {
         self.to_read.push(Target::Key(key.clone()));
+    }
+
+    /// What it asks for priority at, once it has lost.
+    fn uses(&self) -> Vec<(Key, Use)> {
+        let use_of = |target: &Target| match target {
+            Target::Key(key) if self.draft.writes.contains_key(key) => {
+                Some((key.clone(), Use::Update))
+            }
+            Target::Key(key) => Some((key.clone(), Use::Read)),
+            Target::Range { range, .. } => Some((range.prefix.clone(), Use::Scan)),
+            _ => None,
+        };
+        self.to_read.iter().filter_map(use_of).collect()
     }
 
     fn add(&mut self, key: Key, amount: i64) {
@@ -378,6 +391,9 @@ impl Run {
         operation.draft.scans.clear();
         operation.beginning = self.world.beginning(operation.member);
         operation.at = operation.at.max(self.world.clock_of(operation.member));
+        if operation.attempt > 0 && self.world.charter().level() >= Level::THIRD {
+            self.world.ask_for_priority(operation.member, index as Tag, operation.uses());
+        }
         for mut target in [operation.to_read.clone(), listing].concat() {
             if let Target::Counter { at, .. } = &mut target {
                 *at = operation.at;
@@ -395,7 +411,7 @@ impl Run {
                 target = Target::Turn { key: key.clone(), since: operation.at };
             }
             let query = Query { target: target.clone(), at };
-            let ticket = self.world.start_read(operation.member, query, breadth);
+            let ticket = self.world.start_read_in(operation.member, index as Tag, query, breadth);
             operation.reading.push((ticket, target));
             self.tickets.insert(ticket, index);
         }
@@ -460,7 +476,12 @@ impl Run {
     pub(super) fn continue_operation(&mut self, ticket: Ticket) {
         let Some(index) = self.tickets.remove(&ticket) else { return };
         let operation = &mut self.operations[index];
-        match self.world.done(ticket).expect("it has finished").clone() {
+        let done = self.world.done(ticket).expect("it has finished").clone();
+        // One that gives up leaves its priority to lapse.
+        if matches!(done, Done::Committed { .. } | Done::Checked(Ok(_))) {
+            self.world.end_priority(operation.member, index as Tag);
+        }
+        match done {
             Done::Read(answer) => {
                 let Some(place) = operation.reading.iter().position(|(own, _)| *own == ticket)
                 else {

@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use ledgerline_adversary::LiarKind;
-use ledgerline_protocol::{ReplicaId, Timing};
+use ledgerline_protocol::{Level, ReplicaId, Timing};
 
+use super::charters::may_mix_builds;
 use super::faults::Fault;
 use super::growth::{FIRST_GROWING_SEED, FIRST_SPLITTING_SEED};
 use super::paths::Path;
@@ -118,7 +119,7 @@ impl Plan {
         }
         Plan {
             setup: Setup {
-                level: ledgerline_protocol::Level::FIRST,
+                level: first_level(seed),
                 seed,
                 shards,
                 members: 8,
@@ -143,6 +144,11 @@ impl Plan {
             cargo,
         }
     }
+}
+
+/// About a quarter of the runs are founded at level 3. Those that may mix builds have the level raised instead.
+fn first_level(seed: u64) -> Level {
+    if seed % 11 >= 8 && !may_mix_builds(seed) { Level::THIRD } else { Level::FIRST }
 }
 
 fn timing(dice: &mut Dice, is_long: bool) -> Timing {

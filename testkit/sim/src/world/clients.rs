@@ -7,9 +7,9 @@ use std::time::Duration;
 use ledgerline_adversary::{Hostile, Misbehaviour};
 use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, Idle, QueueDelay, Session};
 use ledgerline_protocol::{
-    Address, Answer, Charter, Check, Decision, Draft, Entry, Header, Key, MemberId, Message, Query,
-    ReplicaId, Reply, ShardId, Stamp, Submission, Tag, Target, Timestamp, Use, Verifier, Violation,
-    Write,
+    Address, Answer, Charter, Check, Decision, Draft, Entry, Header, Key, MemberId, Message,
+    Priority, Query, ReplicaId, Reply, Request, ShardId, Stamp, Submission, Tag, Target, Timestamp,
+    Use, Verifier, Violation, Write,
 };
 
 use crate::node::{Clock, TICK};
@@ -201,6 +201,18 @@ impl World {
         client.session.note_time(client.clock.read(now));
         client.session.ask_for_priority(call, uses);
         client.wake = now;
+    }
+
+    /// Has a hostile member ask these replicas for priority, whatever the level.
+    pub fn press(
+        &mut self,
+        (member, call): (MemberId, Tag),
+        uses: &[(&str, Use)],
+        replicas: impl IntoIterator<Item = ReplicaId>,
+    ) {
+        let priority = Priority(uses.iter().map(|(key, how)| ((*key).into(), *how)).collect());
+        let request = Request::Priority { call, priority };
+        replicas.into_iter().for_each(|to| self.send(crate::raw(member), to, request.clone()));
     }
 
     pub fn end_priority(&mut self, member: MemberId, call: Tag) {

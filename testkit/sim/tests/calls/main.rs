@@ -6,6 +6,7 @@ mod late_messages;
 mod links;
 mod narrow_links;
 mod priority_attacks;
+mod priority_on_ranges;
 mod reports;
 mod rivals;
 mod surges;

@@ -3,11 +3,10 @@
 use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
-    Answer, Draft, Level, MemberId, Priority, Query, Request, ShardId, Target, Timestamp, Use,
-    Write,
+    Answer, Draft, Level, MemberId, Query, ShardId, Target, Timestamp, Use, Write,
 };
-use ledgerline_sim::{Setup, Ticket, World, raw, replica};
-use rand::RngExt;
+use ledgerline_sim::{Setup, Ticket, World, replica};
+use rand::{RngExt, SeedableRng};
 
 use crate::{calls_in, errors};
 
@@ -39,11 +38,7 @@ struct Attack {
 impl Attack {
     fn ask(&self, world: &mut World, member: MemberId) {
         let key = if self.how == Use::Scan { "rec/r0/busy/" } else { KEY };
-        let request =
-            Request::Priority { call: 0, priority: Priority(vec![(key.into(), self.how)]) };
-        for to in ShardId(0).replicas().take(self.replicas) {
-            world.send(raw(member), to, request.clone());
-        }
+        world.press((member, 0), &[(key, self.how)], ShardId(0).replicas().take(self.replicas));
     }
 
     fn read(&self, world: &mut World, member: MemberId) -> Option<Ticket> {
@@ -78,9 +73,10 @@ impl Attack {
     }
 
     /// The honest updates that fail, and all of them. They keep the record busy for about a third of the time.
-    fn run(&self, level: Level, liar: LiarKind, round_trip_ms: u64) -> (usize, usize) {
-        let setup = Setup { members: HONEST + HOSTILE, level, ..Setup::default() };
+    fn run(&self, level: Level, liar: LiarKind, round_trip_ms: u64, seed: u64) -> (usize, usize) {
+        let setup = Setup { seed, members: HONEST + HOSTILE, level, ..Setup::default() };
         let mut calls = calls_in(setup, round_trip_ms);
+        calls.random = SeedableRng::seed_from_u64(seed);
         calls.world.lie(replica(0, 5), liar);
         let mut reads = Vec::<(MemberId, Ticket)>::new();
         for time in 0..12_000 {
@@ -105,9 +101,9 @@ impl Attack {
     }
 
     /// The same, summed over three distances.
-    fn run_all(&self, level: Level) -> (usize, usize) {
+    fn run_all(&self, level: Level, seed: u64) -> (usize, usize) {
         let runs = [(LiarKind::Abort, 10), (LiarKind::Silent, 30), (LiarKind::Abort, 70)];
-        let runs = runs.map(|(liar, round_trip_ms)| self.run(level, liar, round_trip_ms));
+        let runs = runs.map(|(liar, round_trip_ms)| self.run(level, liar, round_trip_ms, seed));
         println!("{self:?} at {level}: {runs:?}");
         runs.into_iter().fold((0, 0), |sum, run| (sum.0 + run.0, sum.1 + run.1))
     }
@@ -116,23 +112,23 @@ impl Attack {
 #[test]
 fn readers_that_never_give_up_their_priority_fail_no_update() {
     for (how, replicas) in [(Use::Read, 6), (Use::Scan, 6), (Use::Read, 2), (Use::Read, 3)] {
-        assert_eq!(Attack { how, replicas, then: Then::Nothing }.run_all(Level::THIRD).0, 0);
+        assert_eq!(Attack { how, replicas, then: Then::Nothing }.run_all(Level::THIRD, 0).0, 0);
     }
 }
 
 #[test]
 fn nor_do_readers_that_also_desert() {
     let attack = Attack { how: Use::Read, replicas: 6, then: Then::Deserts };
-    assert_eq!(attack.run_all(Level::THIRD).0, 0);
+    assert_eq!(attack.run_all(Level::THIRD, 0).0, 0);
 }
 
 /// Members that may write a record can fail its updates at any level. Level 2 takes no notice of priority, and so is
 /// the control. Two runs of one attack differ by up to a twentieth of their calls.
 fn assert_no_worse_with_priority(writes: bool, has_true_age: bool) {
     let then = Then::TakesTurn { writes, has_true_age };
-    let (control, calls) = Attack { how: Use::Read, replicas: 6, then }.run_all(Level::SECOND);
+    let (control, calls) = Attack { how: Use::Read, replicas: 6, then }.run_all(Level::SECOND, 0);
     for how in [Use::Read, Use::Update] {
-        let (failed, _) = Attack { how, replicas: 6, then }.run_all(Level::THIRD);
+        let (failed, _) = Attack { how, replicas: 6, then }.run_all(Level::THIRD, 0);
         assert!(failed <= control + calls / 20, "{failed} of {calls} failed, against {control}");
     }
 }
@@ -155,4 +151,20 @@ fn writers_that_use_their_turns_gain_nothing_by_priority() {
 #[test]
 fn nor_do_those_with_false_ages() {
     assert_no_worse_with_priority(true, false);
+}
+
+/// One seed hides the difference in the twentieth that is allowed.
+#[test]
+#[should_panic(expected = "bug 593:")]
+fn nor_do_they_over_several_seeds() {
+    let then = Then::TakesTurn { writes: true, has_true_age: false };
+    let [(control, calls), (failed, _)] = [Level::SECOND, Level::THIRD].map(|level| {
+        let runs =
+            (4..8).map(|seed| Attack { how: Use::Read, replicas: 6, then }.run_all(level, seed));
+        runs.fold((0, 0), |sum, run| (sum.0 + run.0, sum.1 + run.1))
+    });
+    assert!(
+        failed <= control + calls / 40,
+        "bug 593: {failed} of {calls} failed, against {control}"
+    );
 }

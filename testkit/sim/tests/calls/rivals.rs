@@ -31,10 +31,9 @@ fn a_call_that_loses_every_race_among_four_replicas_ends_in_a_conflict() {
     assert_eq!(errors(&calls.finish()), [Error::Conflict]);
 }
 
-#[test]
-fn four_members_that_keep_putting_a_record_starve_no_one_who_reads_it() {
+fn failures_beside_four_members_that_keep_putting(level: Level) -> Vec<Error> {
     const KEY: &str = "rec/r0/busy/x";
-    let setup = Setup { level: Level::THIRD, ..Setup::default() };
+    let setup = Setup { level, ..Setup::default() };
     let (mut calls, mut puts) = (calls_in(setup, 10), [None::<Ticket>; 4]);
     for time in 0..12_000 {
         for (writer, put) in (0..).map(MemberId).zip(&mut puts) {
@@ -48,7 +47,19 @@ fn four_members_that_keep_putting_a_record_starve_no_one_who_reads_it() {
         }
         calls.tick();
     }
-    assert_eq!(errors(&calls.finish()), []);
+    errors(&calls.finish())
+}
+
+#[test]
+fn four_members_that_keep_putting_a_record_starve_no_one_who_reads_it() {
+    assert_eq!(failures_beside_four_members_that_keep_putting(Level::THIRD), []);
+}
+
+#[test]
+#[should_panic(expected = "bug 166:")]
+fn nor_do_they_at_level_2() {
+    let failures = failures_beside_four_members_that_keep_putting(Level::SECOND);
+    assert_eq!(failures, [], "bug 166: no call has priority below level 3");
 }
 
 fn two_shards(round_trip_ms: u64) -> Calls {

@@ -13,6 +13,7 @@ use ledgerline_protocol::{
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, Ticket, World, client, ms, raw};
 
+use super::{one_shard, setup};
 use crate::script::*;
 
 pub fn balance(world: &World, shard: u16) -> Key {
@@ -125,7 +126,7 @@ fn attack_20_an_add_slips_in_before_a_counter_that_was_read() {
 
 #[test]
 fn attack_20_two_shards_counters_are_read_at_different_moments() {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, ..setup() });
     let (pause, counters) = (next_pause(&mut world, 50), [0, 1].map(|it| balance(&world, it)));
     let slow = world.hold_if(|packet| {
         packet.from == client(HONEST) && seats(1).into_iter().any(|replica| packet.is_to(replica))
@@ -147,7 +148,7 @@ fn attack_20_two_shards_counters_are_read_at_different_moments() {
 
 #[test]
 fn two_shards_busy_counters_are_read_together() {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, ..setup() });
     let (at, counters) = (next_pause(&mut world, 50).begins, [0, 1].map(|it| balance(&world, it)));
     let reader = start_reading(&mut world, at, &counters);
     while world.done(reader).is_none() {
@@ -178,7 +179,7 @@ fn a_counter_is_not_cleared_past_an_add_that_is_undecided() {
 
 #[test]
 fn an_add_whose_part_is_withheld_does_not_keep_a_counter_from_being_read() {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, ..setup() });
     let (pause, counters) = (next_pause(&mut world, 250), [balance(&world, 0)]);
     run_to(&mut world, pause.begins - ms(20));
     let reader = start_reading(&mut world, pause.begins, &counters);
@@ -303,7 +304,7 @@ fn hostile_readers_keep_adds_waiting_for_at_most_two_fifths_of_the_time_where_re
 
 #[test]
 fn a_pause_is_not_kept_open_for_an_add_that_is_stuck() {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, ..setup() });
     let (counters, payer) = ([balance(&world, 0)], world.account(ATTACKER, ShardId(1)));
     seats(1).into_iter().for_each(|replica| world.crash(replica));
     let pay = draft([], [(payer.as_str(), Write::Add(-1)), (counters[0].as_str(), Write::Add(1))]);
@@ -355,7 +356,7 @@ fn only_a_counter_can_be_paused() {
 
 #[test]
 fn a_liar_takes_back_its_total_while_the_reader_waits_for_another_shard() {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, ..setup() });
     let [liar, _, _, _, away @ ..] = seats(0);
     world.corrupt(liar);
     [0, 1].into_iter().for_each(|shard| drop(world.run(RIVAL, payment(&world, shard, 7))));

@@ -6,11 +6,12 @@ use std::time::Duration;
 use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
-    Answer, Decision, Draft, Key, MemberId, Peer, Query, Reason, Request, Statement, Submission,
-    Target, Timestamp, Version, Write,
+    Answer, Decision, Draft, Key, Level, MemberId, Peer, Query, Reason, Request, Statement,
+    Submission, Target, Timestamp, Use, Version, Write,
 };
 use ledgerline_sim::{Fate, Rule, Setup, Ticket, Weather, World, ms, raw};
 
+use super::setup;
 use crate::script::*;
 
 /// For how long a call of the usual length makes attempts.
@@ -42,6 +43,7 @@ impl Call {
     }
 
     fn read(&mut self, world: &mut World) {
+        self.ask_for_priority(world);
         let (has_lost, since) = (self.attempts > 0, self.called_at);
         let read = |key: &Key| {
             let target = match has_lost && self.updates.contains(key) {
@@ -53,6 +55,16 @@ impl Call {
         };
         self.reading = self.keys().map(read).collect();
         (self.attempts, self.read_at, self.voting) = (self.attempts + 1, world.now(), None);
+    }
+
+    /// An honest call asks after two losses, and a hostile one at once.
+    fn ask_for_priority(&self, world: &mut World) {
+        let is_due = self.attempts >= 2 || self.member >= FIRST_HOSTILE;
+        if is_due && world.charter().level() >= Level::THIRD {
+            let how = |key| if self.updates.contains(key) { Use::Update } else { Use::Read };
+            let uses = self.keys().map(|key| (key.clone(), how(key))).collect();
+            world.ask_for_priority(MemberId(self.member), self.called_at.0, uses);
+        }
     }
 
     fn draft(&self, world: &World) -> Option<Draft> {
@@ -111,7 +123,7 @@ fn world_in(shards: u16, weather: Weather) -> World {
 }
 
 fn seeded_world_in(seed: u64, shards: u16, weather: Weather) -> World {
-    let mut world = World::new(Setup { seed, shards, members: MEMBERS, ..Setup::default() });
+    let mut world = World::new(Setup { seed, shards, members: MEMBERS, ..setup() });
     world.set_weather(weather);
     for member in (0..MEMBERS).map(MemberId) {
         let first = world.put(member, &format!("rec/r0/own/{}", member.0), "learns the distance");
@@ -136,6 +148,7 @@ fn run_calls(mut world: World, seconds: u64, offer: impl Fn(u64) -> Option<Call>
             let Some(is_saved) = call.advance(&mut world) else { return true };
             let kind = usize::from(call.reads.is_empty());
             if call.member < FIRST_HOSTILE {
+                world.end_priority(MemberId(call.member), call.called_at.0);
                 saved[kind] += f64::from(is_saved);
                 ended[kind] += 1.0;
             }

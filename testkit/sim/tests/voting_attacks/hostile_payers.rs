@@ -5,9 +5,10 @@ use ledgerline_commit::{Breadth, Done, Doubt};
 use ledgerline_protocol::{MemberId, Peer, Query, Request, ShardId, Target, Write};
 use ledgerline_sim::{Setup, Weather, World, client, ms, raw};
 
-use crate::busy_counters::{
+use super::busy_counters::{
     balance, longest_pause, next_pause, payment, run_to, start_reading, totals,
 };
+use super::{one_shard, setup};
 use crate::script::*;
 
 #[test]
@@ -97,7 +98,7 @@ fn a_stream_of_adds_that_are_stamped_before_the_pause_does_not_outlast_it() {
 /// What it waits for is not finished, as if an accomplice had put one stall behind another.
 #[test]
 fn an_add_that_waits_for_a_key_in_another_shard_does_not_outlast_the_pause() {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, ..setup() });
     let (pause, counters) = (next_pause(&mut world, 250), [balance(&world, 0)]);
     run_to(&mut world, pause.begins - ms(20));
     let reader = start_reading(&mut world, pause.begins, &counters);
@@ -118,7 +119,7 @@ fn an_add_that_waits_for_a_key_in_another_shard_does_not_outlast_the_pause() {
 
 /// Reads at a long pause, before which a payer has sent only one of its add's two parts if it `withholds`.
 fn read_at_a_distance(withholds: bool) -> Result<Vec<i128>, Doubt> {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, ..setup() });
     world.set_weather(Weather { latency: ms(35), ..Weather::default() });
     for _ in 0..20 {
         world.run(HONEST, draft([], [(X, put("learns the distance"))]));
@@ -167,7 +168,7 @@ fn a_liar_that_clears_a_reader_only_once_does_not_let_later_adds_pass_it() {
 /// The add waits for the pause in one shard, and meanwhile holds a key in the other.
 #[test]
 fn an_add_that_waits_for_a_pause_gives_way_to_the_finishers_of_another_shard() {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, ..setup() });
     let (at, counters) = (next_pause(&mut world, 250).begins, [balance(&world, 0)]);
     run_to(&mut world, at - ms(20));
     start_reading(&mut world, at, &counters);
@@ -214,7 +215,7 @@ fn a_pause_is_kept_open_even_where_the_stalled_add_is_not_held() {
 /// Every 20 ms another hostile member pays a cent, and misbehaves. Most also write a key in another shard, at
 /// which they wait for each other. An honest member pays as often. Returns how many of 3 reads failed.
 fn failed_reads_amid_stalls(latency_ms: u64, liar: LiarKind) -> usize {
-    let mut world = World::new(Setup { shards: 2, members: 100, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, members: 100, ..setup() });
     world.set_weather(Weather { latency: ms(latency_ms), jitter: ms(2), ..Weather::default() });
     [0, 1].into_iter().for_each(|shard| world.lie(seats(shard)[5], liar));
     for _ in 0..10 {

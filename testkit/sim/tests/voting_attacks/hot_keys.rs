@@ -4,6 +4,7 @@ use ledgerline_commit::{Breadth, Done, PARKED_FOR};
 use ledgerline_protocol::{Answer, MemberId, Query, Reason, Request, Submission, Target, Version};
 use ledgerline_sim::{Rule, Ticket, World, ms, raw};
 
+use super::one_shard;
 use crate::script::*;
 
 /// Leaves `key` prepared and undecided until the rule is lifted.

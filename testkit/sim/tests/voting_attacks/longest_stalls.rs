@@ -13,7 +13,8 @@ use ledgerline_protocol::{
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, World, ms, raw};
 
-use crate::busy_counters::{balance, longest_pause, run_to, start_reading, totals};
+use super::busy_counters::{balance, longest_pause, run_to, start_reading, totals};
+use super::setup;
 use crate::script::*;
 
 const AWAITED: &str = "rec/r1/g/awaited";
@@ -24,7 +25,7 @@ const ACCOMPLICE: MemberId = MemberId(6);
 /// Two shards with liars that send only heartbeats, whose replicas are so far apart. The attacker is next to all of them.
 /// The replicas hear only votes on a transaction of the time that is put in the cell.
 fn apart_by(round_trips: [Duration; 2], stalled: Rc<Cell<Timestamp>>) -> World {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, ..setup() });
     let liars = [0, 1].map(|shard| seats(shard)[5]);
     liars.into_iter().for_each(|liar| world.corrupt(liar));
     world.only_heartbeats(move |it| liars.into_iter().any(|liar| it.is_from(liar)));

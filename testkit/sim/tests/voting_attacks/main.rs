@@ -1,6 +1,7 @@
 //! Attacks on reading and voting, numbered as in `testkit/sim/attacks.md`, each run against the state
 //! machines that ship. A row of `planted/` removes each defence, and names the test that notices.
 
+mod at_level_3;
 mod backlogs;
 mod budgets;
 mod busy_counters;
@@ -30,3 +31,11 @@ mod stopping_others;
 mod turns;
 mod work;
 mod wrong_answers;
+
+use ledgerline_sim::Setup;
+use script::one_shard;
+
+/// What the scripts on busy keys start from. They run once more [`at_level_3`].
+fn setup() -> Setup {
+    Setup::default()
+}

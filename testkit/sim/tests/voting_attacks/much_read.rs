@@ -6,15 +6,30 @@ use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Answer, Check, Decision, Draft, Entry, KeyRange, MemberId, Peer, Query, Reason, Request, Scan,
-    Target, Write, scan_version,
+    Answer, Check, Decision, Draft, Entry, KeyRange, Level, MemberId, Peer, Query, Reason, Request,
+    Scan, Target, Use, Write, scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, Weather, World, ms, raw};
 
+use super::{one_shard, setup};
 use crate::script::*;
 
 const WRITES: u32 = 12;
+
+/// From level 3, a hostile reader also keeps asking for priority at the group of [`X`] in every shard. It keeps each
+/// group busy for that.
+pub(super) fn press(world: &mut World, member: MemberId) {
+    if world.charter().level() < Level::THIRD {
+        return;
+    }
+    for shard in world.charter().clone().shards() {
+        let group = format!("rec/r{}/g/", shard.0);
+        let write = world.put(member, &format!("{group}busy-{}", world.now().0), "");
+        world.start_commit(&write);
+        world.press((member, 0), &[(&group, Use::Scan)], shard.replicas());
+    }
+}
 
 /// A transaction that reads [`X`] begins every 2 ms. With `stalls`, one in 16 is a hostile member's.
 struct Stream {
@@ -25,7 +40,7 @@ struct Stream {
 
 impl Stream {
     fn beside(liar: LiarKind, stalls: bool) -> Stream {
-        let mut world = World::new(Setup { members: 100, ..Setup::default() });
+        let mut world = World::new(Setup { members: 100, ..setup() });
         world.lie(seats(0)[5], liar);
         world.set_weather(Weather { jitter: ms(20), ..Weather::default() });
         Stream { world, stalls, begun: 0 }
@@ -42,6 +57,7 @@ impl Stream {
         let reader = world.build_at(member, &reads, ts);
         match is_hostile {
             true => {
+                press(world, member);
                 world.misbehave(&reader, Misbehaviour::ALL[number / 160 % Misbehaviour::ALL.len()])
             }
             false => drop(world.start_commit(&reader)),
@@ -128,8 +144,12 @@ fn a_key_that_was_reserved_on_a_slow_network_is_free_soon_after_that_has_mended(
 
 /// The attempts that a write of a key in each shard takes, if its parts are so long on their way that no
 /// lead makes up for it. Every so many ticks of 10 ms, the next of the keys is read.
-fn write_slowly(shards: u16, ticks_apart: usize, read: impl Fn(&mut World, Draft)) -> u32 {
-    write_slowly_in(World::new(Setup { shards, ..Setup::default() }), ticks_apart, read)
+pub(super) fn write_slowly(
+    shards: u16,
+    ticks_apart: usize,
+    read: impl Fn(&mut World, Draft),
+) -> u32 {
+    write_slowly_in(World::new(Setup { shards, ..setup() }), ticks_apart, read)
 }
 
 fn write_slowly_in(mut world: World, ticks_apart: usize, read: impl Fn(&mut World, Draft)) -> u32 {
@@ -160,7 +180,7 @@ fn write_slowly_in(mut world: World, ticks_apart: usize, read: impl Fn(&mut Worl
     panic!("the write is starved");
 }
 
-fn check(world: &mut World, reads: Draft) {
+pub(super) fn check(world: &mut World, reads: Draft) {
     let check = Check::new(world.now(), reads.reads, reads.scans);
     world.start_check(RIVAL, check);
 }
@@ -172,14 +192,14 @@ fn readers_that_take_no_lock_turn_a_slow_write_away_only_once() {
 
 #[test]
 fn so_they_do_during_a_rest_if_its_author_has_wasted_no_reservation() {
-    let mut world = World::new(Setup::default());
+    let mut world = World::new(setup());
     world.run_for(Duration::from_micros(4_000_000 - world.now().0 % 4_000_000));
     assert_eq!(write_slowly_in(world, 1, check), 2);
 }
 
 #[test]
 fn the_deserted_readers_before_a_write_are_finished_together() {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, ..setup() });
     for _ in 0..200 {
         let reader = world.build(ATTACKER, &draft([(X, Absent), ("rec/r1/g/x", Absent)], []));
         world.misbehave(&reader, Misbehaviour::StallEarly);
@@ -251,7 +271,7 @@ fn a_member_that_has_its_own_writes_turned_away_reserves_only_so_many_keys() {
 /// It was cut off from a shard while someone waited for its key in another, which looks just like a stall.
 #[test]
 fn a_member_that_is_overdrawn_can_still_write_a_much_read_record() {
-    let mut world = World::new(Setup { shards: 2, members: 100, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, members: 100, ..setup() });
     let stranded = world.build(HONEST, &draft([], [(Y, put("")), ("rec/r1/g/y", put(""))]));
     world.prepare(&stranded, seats(0));
     world.run(RIVAL, draft([], [(Y, put("waits"))]));
@@ -267,7 +287,7 @@ fn a_member_that_is_overdrawn_can_still_write_a_much_read_record() {
 fn nor_is_it_aborted_because_someone_waits_for_it_in_another_shard() {
     const FAR: &str = "rec/r1/g/y";
     for by_a_liar in [false, true] {
-        let mut world = World::new(Setup { shards: 2, members: 100, ..Setup::default() });
+        let mut world = World::new(Setup { shards: 2, members: 100, ..setup() });
         let both = draft([], [(Y, put("")), (FAR, put(""))]);
         let stranded = world.build(HONEST, &both);
         world.prepare(&stranded, seats(0));
@@ -297,7 +317,7 @@ fn nor_is_it_aborted_because_someone_waits_for_it_in_another_shard() {
 #[test]
 fn nor_can_readers_overtake_it_at_one_pair_of_replicas_after_another() {
     for after in [10, 80, 150, 185] {
-        let mut world = World::new(Setup { shards: 2, members: 100, ..Setup::default() });
+        let mut world = World::new(Setup { shards: 2, members: 100, ..setup() });
         let stranded = world.build(HONEST, &draft([], [(Y, put("")), ("rec/r1/g/y", put(""))]));
         world.prepare(&stranded, seats(0));
         world.run(RIVAL, draft([], [(Y, put("waits"))]));
@@ -308,6 +328,7 @@ fn nor_can_readers_overtake_it_at_one_pair_of_replicas_after_another() {
 
         let (began, mut targets) = (world.now(), honest.into_iter().cycle().zip(20..));
         for failures in 0.. {
+            press(&mut world, ATTACKER);
             let ts = world.aim(HONEST, failures);
             let write = world.build_at(HONEST, &draft([], [(X, Write::Delete)]), ts);
             let ticket = world.start_commit(&write);

@@ -1,10 +1,11 @@
 //! What a member's priority can do to others' writes, and what it cannot.
 
 use ledgerline_protocol::{
-    Decision, Draft, Kind, Level, MemberId, Priority, Reason, Request, TableTerms, Use, Version,
+    Decision, Draft, Kind, Level, MemberId, Phase, Priority, Reason, Request, Revocation,
+    TableTerms, Use, Version, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms, raw};
+use ledgerline_sim::{Setup, World, ms, raw, trade_tables};
 
 use crate::script::*;
 
@@ -15,9 +16,7 @@ fn world() -> World {
 }
 
 fn ask(world: &mut World, member: MemberId, call: u64, uses: &[(&str, Use)]) {
-    let priority = Priority(uses.iter().map(|(key, how)| ((*key).into(), *how)).collect());
-    let request = Request::Priority { call, priority };
-    seats(0).into_iter().for_each(|to| world.send(raw(member), to, request.clone()));
+    world.press((member, call), uses, seats(0));
     world.run_for(ms(5));
 }
 
@@ -167,4 +166,119 @@ fn a_member_has_priority_at_no_more_than_2048_keys() {
     world.run(HONEST, blind(X));
     ask(&mut world, RIVAL, 0, &[(X, Use::Read)]);
     assert_yields(&mut world, HONEST, blind(X));
+}
+
+/// The range is what counts as busy, since a scan loses to an insert as it does to an update.
+#[test]
+fn one_unsealed_write_puts_the_quiet_keys_of_its_range_in_a_scans_reach_and_no_others() {
+    let mut world = world();
+    make_busy(&mut world, X);
+    ask(
+        &mut world,
+        ATTACKER,
+        0,
+        &[(GROUP, Use::Scan), ("rec/r0/", Use::Scan), ("rec/", Use::Scan)],
+    );
+    assert_yields(&mut world, HONEST, blind(Y));
+    world.run(HONEST, blind("rec/r0/g2/y"));
+}
+
+#[test]
+fn a_write_that_is_not_allowed_learns_nothing_of_priority() {
+    let (key, owned) =
+        ("own/m0/1", TableTerms::new("own/{member}/{id}", Kind::Record, &["member"]));
+    let tables = vec![owned.read_by(&["{member}"]).written_by(&["{member}"])];
+    let mut world = World::new(Setup { tables, level: Level::THIRD, ..Setup::default() });
+    let reason = |world: &mut World| {
+        let write = world.build(ATTACKER, &blind(key));
+        world.abort_reason(&write)
+    };
+    let when_quiet = reason(&mut world);
+    make_busy(&mut world, key);
+    ask(&mut world, HONEST, 0, &[(key, Use::Read)]);
+    assert_eq!(reason(&mut world), when_quiet);
+    assert_yields(&mut world, HONEST, blind(key));
+}
+
+#[test]
+fn no_one_has_priority_at_a_counter_or_goes_before_a_debit_that_joins_a_round() {
+    let tables = trade_tables();
+    let mut world = World::new(Setup { tables, level: Level::THIRD, ..Setup::default() });
+    let transfer = [("purse/m0", Write::Add(-1)), ("purse/m7", Write::Add(1))];
+    let debit = draft([("purse.round/m0", Version::Absent)], transfer);
+    world.run(HONEST, debit.clone());
+    run_to_next_slot(&mut world);
+    let names = ["purse/m0", "purse/m7", "purse/", "purse.debits/m0", "purse.round/m0"];
+    for (call, how) in (0..).zip([Use::Read, Use::Update, Use::Scan, Use::Wait]) {
+        ask(&mut world, ATTACKER, call, &names.map(|name| (name, how)));
+    }
+    world.run(HONEST, debit);
+    assert_eq!(world.count(seats(0)[0], Event::PriorityAsked), 0);
+}
+
+#[test]
+fn priority_holds_up_no_change_to_the_charter() {
+    let mut world = world();
+    for _ in 0..2 {
+        run_to_next_slot(&mut world);
+        let terms = world.next_terms(world.now() + ms(50));
+        let change = world.propose(terms).submission(HONEST, world.now() + ms(20));
+        for (call, (key, _)) in (0..).zip(change.parts[0].1.writes()) {
+            ask(&mut world, ATTACKER, call, &[(key.as_str(), Use::Read)]);
+        }
+        world.save(&change);
+        world.run_for(world.charter().begins().since(world.now()));
+    }
+}
+
+#[test]
+fn a_frozen_member_gets_none() {
+    let mut world = world();
+    let freeze = Request::Freeze(Revocation::of(&world.member_key(ATTACKER)).into());
+    make_busy(&mut world, X);
+    ask(&mut world, ATTACKER, 0, &[(X, Use::Read)]);
+    assert_yields(&mut world, HONEST, blind(X));
+    seats(0).into_iter().for_each(|to| world.send(raw(RIVAL), to, freeze.clone()));
+    world.run_for(ms(50));
+    ask(&mut world, ATTACKER, 0, &[(X, Use::Read)]);
+    world.run(HONEST, blind(X));
+}
+
+#[test]
+fn a_restart_forgets_a_priority_and_not_the_no_that_it_caused() {
+    let mut world = world();
+    make_busy(&mut world, X);
+    ask(&mut world, RIVAL, 0, &[(X, Use::Read)]);
+    let (refused, [first, ..]) = (world.build(HONEST, &blind(X)), seats(0));
+    hold_finishers(&mut world);
+    world.prepare(&refused, [first]);
+    assert_eq!(world.vote(first, &refused.header), Some(Decision::Abort));
+    world.restart(first);
+    world.run_until(|world| world.phase(first) == Some(Phase::Serving));
+    world.prepare(&refused, [first]);
+    assert_eq!(world.vote(first, &refused.header), Some(Decision::Abort));
+    run_to_next_slot(&mut world);
+    let later = world.build(HONEST, &blind(X));
+    world.prepare(&later, [first]);
+    assert_eq!(world.vote(first, &later.header), Some(Decision::Commit));
+}
+
+/// Bug 591.
+#[test]
+fn all_scans_together_refuse_32_writes_of_quiet_keys_in_a_slot_and_any_number_of_busy_ones() {
+    let mut world = world();
+    make_busy(&mut world, X);
+    for slot in 0..2 {
+        [ATTACKER, RIVAL].into_iter().for_each(|it| ask(&mut world, it, 0, &[(GROUP, Use::Scan)]));
+        let writes = (0..50).map(|it| world.build(HONEST, &blind(&format!("{GROUP}{slot}-{it}"))));
+        let writes = Vec::from_iter(writes);
+        writes.iter().for_each(|it| world.send(raw(HONEST), seats(0)[0], prepare(it)));
+        world.run_for(ms(20));
+        let votes = writes.iter().map(|it| world.vote(seats(0)[0], &it.header));
+        assert_eq!(votes.filter(|it| *it == Some(Decision::Abort)).count(), 32);
+        let busy = world.build(HONEST, &blind(X));
+        world.prepare(&busy, [seats(0)[0]]);
+        assert_eq!(world.vote(seats(0)[0], &busy.header), Some(Decision::Abort));
+        run_to_next_slot(&mut world);
+    }
 }

@@ -12,6 +12,7 @@ use ledgerline_protocol::{
 use ledgerline_replica::Event;
 use ledgerline_sim::{Rule, Setup, Ticket, World, client, ms, raw};
 
+use super::{one_shard, setup};
 use crate::script::*;
 
 fn is_stale(result: Result<(), Doubt>) -> bool {
@@ -168,7 +169,7 @@ fn a_reader_is_remembered_through_a_restart_in_which_all_clocks_go_back() {
 #[test]
 fn attack_20_a_key_comes_and_goes_between_two_shards_checks() {
     const FAR: &str = "rec/r1/g/y";
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, ..setup() });
     let first = world.run(RIVAL, draft([], [(X, put("present")), (FAR, put("first"))]));
     let backdated = world.build(ATTACKER, &draft([], [(X, Write::Delete)]));
     world.run_for(ms(10));

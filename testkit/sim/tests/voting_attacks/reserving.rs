@@ -7,6 +7,7 @@ use ledgerline_protocol::{Check, Decision, Draft, ReplicaId, Request, Timestamp,
 use ledgerline_replica::Event;
 use ledgerline_sim::{World, ms, raw};
 
+use super::one_shard;
 use crate::script::*;
 
 /// It leaves a mark on the key, and has a write of its own turned away by that mark.

@@ -10,6 +10,7 @@ use ledgerline_protocol::{
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, Ticket, Weather, World, ms, raw};
 
+use super::{one_shard, setup};
 use crate::script::*;
 
 const UPDATERS: u16 = 40;
@@ -54,7 +55,7 @@ impl Updater {
 /// A call begins every 2 ms, which is faster than they can end. Returns the attempts of each, in the
 /// order in which they were saved.
 fn crowd(liar: Option<LiarKind>, query: impl Fn(Timestamp) -> Query) -> Vec<u32> {
-    let mut world = World::new(Setup { members: UPDATERS, ..Setup::default() });
+    let mut world = World::new(Setup { members: UPDATERS, ..setup() });
     liar.inspect(|kind| world.lie(seats(0)[5], *kind));
     crowd_in(world, query)
 }
@@ -93,7 +94,7 @@ fn updaters_that_take_turns_seldom_run_twice_whatever_a_liar_does() {
 #[test]
 fn a_member_that_takes_all_the_lines_or_all_the_places_leaves_others_their_turns() {
     for (lines, places) in [(300, 1), (1, 17_000)] {
-        let mut world = World::new(Setup { members: UPDATERS + 1, ..Setup::default() });
+        let mut world = World::new(Setup { members: UPDATERS + 1, ..setup() });
         let (hog, keys) = (MemberId(UPDATERS), (0..lines).map(|it| format!("rec/r0/own/{it}")));
         hold_finishers(&mut world);
         let writes = keys.clone().map(|key| (key.into(), put(""))).collect();
@@ -176,7 +177,7 @@ fn a_turn_cannot_be_kept_by_asking_again_or_by_sending_a_part_that_is_refused() 
 fn a_member_that_may_not_write_a_record_gets_no_turn_at_it() {
     let owned = TableTerms::new("own/{member}/{id}", Kind::Record, &["member"]);
     let tables = vec![owned.read_by(&["anyone"]).written_by(&["{member}"])];
-    let (mut world, key) = (World::new(Setup { tables, ..Setup::default() }), "own/m0/1");
+    let (mut world, key) = (World::new(Setup { tables, ..setup() }), "own/m0/1");
     hold_finishers(&mut world);
     let write = crowd_out(&mut world, key);
     let query = Query { target: Target::Key(key.into()), at: None };
