@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Runs calls at busy records on real processes, in two shards that each have a silent liar.
 
-    scripts/rivals.py steps 30                  # reads of 2 to 20 records in 2 to 5 steps, at a round trip of 30 ms
-    scripts/rivals.py hot 10 --rate 150         # updates of one record, which shows its capacity, and a few reads
-    scripts/rivals.py pairs 10 --rate 100       # updates of two of 20 records, in either order
+    scripts/rivals.py steps 30             # reads of 2 to 20 records in 2 to 5 steps, at 30 ms
+    scripts/rivals.py hot 10 --rate 150    # updates of one record, for its capacity, and some reads
+    scripts/rivals.py pairs 10 --rate 100  # updates of two of 20 records, in either order
 
-In `steps`, each of the 20 records is also written 5 times a second. journal/priority.md has the results.
+The number is the round trip. In `steps`, each of the 20 records is also written 5 times a second.
+journal/priority.md has the results.
 """
 
 import argparse
@@ -48,7 +49,11 @@ def pairs(per_s: float, seconds: float) -> Iterator[Call]:
 
 def hot(per_s: float, seconds: float) -> Iterator[Call]:
     for number, time in enumerate(arrivals(per_s, seconds)):
-        yield time, "updates", [[["update", RECORDS[0], BYTES], ["put", f"rec/r1/own/{number}", BYTES]]]
+        yield (
+            time,
+            "updates",
+            [[["update", RECORDS[0], BYTES], ["put", f"rec/r1/own/{number}", BYTES]]],
+        )
     for time in arrivals(3, seconds):
         yield time, "reads", [[["get", RECORDS[0]]], [["get", RECORDS[1]]]]
 
@@ -57,19 +62,27 @@ def trace(calls: list[Call]) -> Iterator[dict[str, Any]]:
     yield {"trace": 1, "name": "rivals", "members": MEMBERS, "regions": 2}
     yield from ({"load": key, "size": BYTES} for key in RECORDS)
     for number, (time, _, its_steps) in enumerate(calls, 1):
-        yield {"id": number, "at_us": int(time * 1e6), "member": random.randrange(MEMBERS), "steps": its_steps}
+        yield {
+            "id": number,
+            "at_us": int(time * 1e6),
+            "member": random.randrange(MEMBERS),
+            "steps": its_steps,
+        }
 
 
 def summary(ended: list[dict[str, Any]]) -> str:
     saved = [it for it in ended if it["outcome"] == "saved"]
     took = sorted((it["end_us"] - it["due_us"]) // 1000 for it in saved) or [0]
     per_s = len(saved) / max((it["end_us"] for it in saved), default=1) * 1e6
-    return f"{len(saved)}/{len(ended)} saved, {per_s:.1f}/s, p50 {took[len(took) // 2]}, p99 {took[len(took) * 99 // 100]}"
+    p50, p99 = took[len(took) // 2], took[len(took) * 99 // 100]
+    return f"{len(saved)}/{len(ended)} saved, {per_s:.1f}/s, p50 {p50}, p99 {p99}"
 
 
 def main() -> None:
     rows = {row.__name__: row for row in (steps, pairs, hot)}
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     parser.add_argument("row", choices=rows)
     parser.add_argument("round_trip_ms")
     parser.add_argument("--rate", type=float, default=10, help="calls a second")
@@ -89,9 +102,14 @@ def main() -> None:
             raise SystemExit(run.stderr)
         history = [line for line in map(json.loads, seen.read_text().splitlines()) if "id" in line]
     kinds = sorted({kind for _, kind, _ in calls})
-    results = [f"{kind} {summary([it for it in history if calls[it['id'] - 1][1] == kind])}" for kind in kinds]
+    results = [
+        f"{kind} {summary([it for it in history if calls[it['id'] - 1][1] == kind])}"
+        for kind in kinds
+    ]
     violations = json.loads(run.stdout.splitlines()[-1])["violations"]
-    print(f"{options.row} {options.round_trip_ms} ms: {'; '.join(results)}; {violations} violations")
+    print(
+        f"{options.row} {options.round_trip_ms} ms: {'; '.join(results)}; {violations} violations"
+    )
 
 
 if __name__ == "__main__":

@@ -84,7 +84,7 @@ class Proof:
         """If there are parts: each value put, each amount added, and `None` for each delete."""
     @property
     def is_excerpt(self) -> bool:
-        """Whether the parts are excerpts. The transaction may then have written any keys besides `writes`."""
+        """Whether the parts are excerpts. If so, any keys besides `writes` may be written too."""
     def __bytes__(self) -> bytes: ...
 
 def freeze(
