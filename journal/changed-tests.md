@@ -188,6 +188,20 @@ that has the epoch has started. No such start waits for it: only a stale replica
 hand-over needs no copy. The wait is endless only if every peer that has the epoch is unable to start, as when just four replicas run. That shard has
 [stopped anyway](bugs/158-one-of-four-restarts.md). No script aims at this wait.
 
+### The tests of choices and voters
+
+An independent check read each of these beside its earlier form.
+
+| change | verdict |
+|---|---|
+| Two refusals in `chain.rs` expect the clause's name, in place of "every earlier table" | Stricter: the inputs are the same, and the two can no longer pass for each other |
+| `optional.rs` gives `misquotes` the value's digest | As strict: both assertions remain |
+| Two refusals in `unsafe-outlines.md` have new words | As strict: the same thresholds are refused, with the same range |
+| The planted "a quote is believed" moved to `body.rs` | As strict, by reading: a quote without a digest is still always believed. It was not run |
+| The helpers of the tests of freezes moved to `steps.rs` | The same, line for line |
+| Promise N140 says "voters" where it said "members" | The same promise wherever all vote, as they do by default |
+| The seeded model of voters refuses a new list with too few unfrozen keys | Stricter. It had allowed [bug 620](bugs/620-frozen-voters-are-named.md). This check made the change itself |
+
 ### The tests of the client's window
 
 [An independent check](checking-the-windows.md) ran each of these as it was and as it had been changed.

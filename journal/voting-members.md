@@ -25,7 +25,8 @@ simple, since every signature that passes rule 1 is a voter's. `charter sign` re
 ([bug 476](bugs/476-freezes-leave-the-charter-stuck.md)). With no one left that is true of any proposal. It did no harm while all voted, since no one
 was left to submit it either. With a list, any other member could submit it, and a thief of the voters' keys would gain the
 charter by the very freezes that were to stop it. So one voter must be left. The price is that such a charter can never
-change, which a short list makes likelier.
+change, which a short list makes likelier. So [no amendment may name a list that is frozen
+already](bugs/620-frozen-voters-are-named.md).
 
 **The printed outline is checked as it is made.** `harbor = true` is printed only if reading it back gives exactly the
 charter's tables. Otherwise every table is written out, so a newer build never slips its own version of them into an

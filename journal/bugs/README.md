@@ -504,3 +504,5 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [566. Beside hostile members' uneven parts, a call can still be shed two seconds after a surge](566-shed-after-a-surge.md) (**open**)
 - [567. A crowd's partial stalls can hold a writer up for over a fifth of the time](567-partial-stalls.md) (**open**)
 - [585. A ruling's parts named the other hospitals that had met its deductible](585-deductible-names-hospitals.md) (**open** below level 3)
+- [620. An amendment could hand the charter to voters who were all frozen](620-frozen-voters-are-named.md)
+- [621. An amendment could append a choice that the field had already](621-a-choice-twice.md)

@@ -376,6 +376,12 @@ fn explain(error: Error, obstacle: Option<Outage>) -> anyhow::Error {
             );
             Failure::new(Exit::Denied, detail).into()
         }
+        (error @ Error::Denied(Violation::FrozenVoters), _) => {
+            let detail = format!(
+                "{error}. Name other voters, or replace the keys that `status` shows as frozen"
+            );
+            Failure::new(Exit::Denied, detail).into()
+        }
         (error @ Error::Denied(_), _) => Failure::new(Exit::Denied, error.to_string()).into(),
         (error, obstacle) => {
             let cause = obstacle.map_or(error, Error::from);

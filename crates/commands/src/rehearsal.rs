@@ -30,7 +30,7 @@ fn terms_with(
     Ok(terms)
 }
 
-/// Refuses what `charter propose` would refuse of these tables.
+/// Refuses what `charter propose` would refuse of these tables, but for an unknown role: only an outline lists those.
 pub fn check_tables(charter: &Charter, tables: (&[TableTerms], &Path)) -> anyhow::Result<()> {
     terms_with(charter, tables, 0).map(drop)
 }

@@ -83,11 +83,15 @@ pub enum Violation {
     CreditLimit,
     #[error("a key has a real name where its table takes only a pseudonym")]
     RealName,
-    /// This and the next are of level 3. Rule 1 gives neither, since they depend on what a replica has heard.
+    /// This and the next two are of level 3. Rule 1 gives none of them, since they depend on what a replica has heard.
     #[error("this member's key is frozen, until an amendment gives it a new one")]
     Frozen,
     #[error("the new charter has too few signatures without those of frozen keys")]
     FrozenSigner,
+    #[error(
+        "too few of the new charter's voters have keys that are not frozen to reach its threshold"
+    )]
+    FrozenVoters,
 }
 
 pub(crate) fn require(holds: bool, otherwise: Violation) -> Result<(), Violation> {

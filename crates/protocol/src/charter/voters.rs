@@ -4,15 +4,20 @@
 use std::collections::HashSet;
 
 use super::{Charter, CharterError, Level, Terms};
-use crate::MemberId;
+use crate::{MemberId, MemberTerms};
 
 impl Terms {
-    /// How many members may sign the next version.
+    /// The members who may sign the next version.
+    pub fn voting_members(&self) -> impl Iterator<Item = (MemberId, &MemberTerms)> {
+        (0..=u16::MAX).map(MemberId).zip(&self.members).filter(|(_, it)| self.lets_vote(it))
+    }
+
     pub fn voter_count(&self) -> usize {
-        match self.voters.len() {
-            0 => self.members.iter().filter(|it| !self.expelled.contains(&it.name)).count(),
-            named => named,
-        }
+        self.voting_members().count()
+    }
+
+    fn lets_vote(&self, MemberTerms { name, .. }: &MemberTerms) -> bool {
+        !self.expelled.contains(name) && (self.voters.is_empty() || self.voters.contains(name))
     }
 
     /// Any minority may be dishonest, and a tenth may be absent or frozen. Terms that name no voters are valid without
@@ -35,13 +40,11 @@ impl Terms {
 impl Charter {
     /// Whether a member's signature counts on the next version.
     pub fn is_voter(&self, member: MemberId) -> bool {
-        let voters = &self.terms.voters;
-        self.in_good_standing(member)
-            .is_some_and(|it| voters.is_empty() || voters.contains(&it.name))
+        self.in_good_standing(member).is_some_and(|it| self.terms.lets_vote(it))
     }
 
     pub fn voters(&self) -> impl Iterator<Item = MemberId> {
-        (0..=u16::MAX).take(self.terms.members.len()).map(MemberId).filter(|it| self.is_voter(*it))
+        self.terms.voting_members().map(|(member, _)| member)
     }
 
     pub(super) fn check_voters(&self) -> Result<(), CharterError> {

@@ -2,8 +2,10 @@
 //!
 //! They do not make a charter invalid, since charters that were signed with them must still be read.
 
+use std::collections::HashSet;
+
 use super::expression::{Expression, Source};
-use super::fields::FieldType::OneOf;
+use super::fields::FieldType::{List, OneOf};
 use super::mistake::at;
 use super::{Grant, Kind, Mistake, Table, TableTerms};
 use crate::{Charter, CharterError, LOADER, Terms, limits};
@@ -87,6 +89,22 @@ fn idle_clauses(charter: &Charter) -> Vec<Idle<'_>> {
         idle_conditions(terms, table, &mut note);
         idle_limits(terms, table, charter, &mut note);
         found.extend(blind_debtors(terms, table));
+        found.extend(repeated_choices(terms, table));
+    }
+    found
+}
+
+/// No amendment could take the second one out again.
+fn repeated_choices<'a>(terms: &'a TableTerms, table: &Table) -> Vec<Idle<'a>> {
+    let mut found = Vec::new();
+    for field in &table.fields {
+        let entry = if let List(entry) = &field.of { entry } else { &field.of };
+        let OneOf(choices) = entry else { continue };
+        let mut seen = HashSet::new();
+        for choice in choices.iter().filter(|it| !seen.insert(*it)) {
+            let why = at(&["fields", &field.name])(format!("'{choice}' is listed twice"));
+            found.push((terms.pattern.as_str(), choice.clone(), why));
+        }
     }
     found
 }

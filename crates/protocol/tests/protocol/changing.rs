@@ -43,6 +43,17 @@ fn choices_can_be_appended_from_level_3() {
 }
 
 #[test]
+fn a_choice_is_not_appended_twice_but_a_charter_that_repeats_one_can_be_amended() {
+    let charter = founded(Level::THIRD, TABLES).unwrap();
+    for (last, repeated) in [("| shut", "open"), ("| blue", "red")] {
+        let tables = TABLES.replace(last, &format!("{last} | {repeated}"));
+        let said = refusal(&charter, &tables).unwrap();
+        assert!(said.ends_with(&format!("'{repeated}' is listed twice")), "{said}");
+        assert_eq!(refusal(&founded(Level::THIRD, &tables).unwrap(), &tables), None);
+    }
+}
+
+#[test]
 fn a_refused_amendment_names_the_table_and_the_clause() {
     let charter = founded(Level::THIRD, TABLES).unwrap();
     for (from, to, words) in [

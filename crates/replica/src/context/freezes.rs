@@ -1,6 +1,7 @@
 //! **Invariant: a replica that holds a key's revocation casts no new yes vote for that key, or for a change that
 //! needs its signature, and answers none of its reads. It never gives a revocation up.** The one exception
 //! is a change that replaces the key, and that every voter who is not frozen has signed, of whom there must be one.
+//! Nor does it vote to hand the charter to other voters, if too few of them are unfrozen to reach their threshold.
 //!
 //! This is the set that it holds, and all that voting and reading ask of it. `lifecycle/freezing.rs` fills it.
 
@@ -8,8 +9,8 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use ledgerline_protocol::{
-    Charter, Header, Level, MemberId, Party, Proposal, PublicKey, Refusal, Revocation, Timestamp,
-    Violation,
+    Charter, Header, Level, MemberId, Party, Proposal, PublicKey, Refusal, Revocation, Terms,
+    Timestamp, Violation,
 };
 
 use super::Context;
@@ -68,6 +69,27 @@ impl<S: Store + ?Sized> Context<S> {
         }
         let Some(change) = change else { return Ok(()) };
         let charter = self.charter.at(header.ts());
+        self.require_unfrozen_signers(charter, change)?;
+        // A change that keeps the list must pass however many are frozen, since it may replace some of their keys.
+        let keeps_voters = change.terms.voters == charter.terms().voters;
+        match keeps_voters || self.unfrozen_voters(&change.terms) >= change.terms.threshold.into() {
+            true => Ok(()),
+            false => Err(Violation::FrozenVoters),
+        }
+    }
+
+    fn unfrozen_voters(&self, terms: &Terms) -> usize {
+        terms
+            .voting_members()
+            .filter(|(member, it)| !self.revocations.has(*member, &it.key))
+            .count()
+    }
+
+    fn require_unfrozen_signers(
+        &self,
+        charter: &Charter,
+        change: &Proposal,
+    ) -> Result<(), Violation> {
         let counts = |key: &PublicKey| matches!(charter.party(key), Some(Party::Member(it)) if !self.revocations.has(it, key));
         let threshold = charter.terms().threshold.into();
         let (sound, frozen): (Vec<_>, Vec<_>) =
@@ -77,7 +99,7 @@ impl<S: Store + ?Sized> Context<S> {
         }
         // Without this, freezes that leave fewer voters than the threshold could never be ended. If they leave none,
         // no one can tell the keys' owners from their thief.
-        let unfrozen = charter.voters().filter(|it| counts(&charter.member(*it).key)).count();
+        let unfrozen = self.unfrozen_voters(charter.terms());
         let is_unanimous = unfrozen > 0 && sound.len() == unfrozen;
         let is_replaced = |key: &&PublicKey| change.terms.members.iter().all(|it| it.key != **key);
         match is_unanimous && sound.len() + frozen.iter().filter(is_replaced).count() >= threshold {

@@ -210,3 +210,35 @@ fn just_the_writes_that_choices_bodies_and_timestamps_allow_are_committed() {
     let counts = seeds().map(run).fold([0, 0], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
     assert!(counts.iter().all(|it| *it > 0), "{counts:?}");
 }
+
+#[test]
+fn an_author_cannot_backdate_a_write_by_more_than_seconds_even_after_an_outage() {
+    for (seed, is_down) in seeds().flat_map(|seed| [(seed, false), (seed, true)]) {
+        let tables = TableTerms::from_toml(TABLE).unwrap();
+        let (mut world, _) = world_with_liars(Setup { seed, tables, ..setup(1) });
+        let (key, expires) = (Key::from("auth/r0/m1"), world.now().0 / 1_000_000 + 30);
+        let prepare = |world: &mut World, state| {
+            let (found, mut draft) = (world.get(BYSTANDER, key.clone()), Draft::default());
+            let value = Record { state, expires, body: String::new() }.value();
+            draft.read(key.clone(), &found);
+            draft.writes.insert(key.clone(), Write::Put(value.into()));
+            draft
+        };
+        eventually(&mut world, |world| {
+            let draft = prepare(world, 0);
+            let submission = world.build(MemberId(1), &draft);
+            matches!(world.commit(&submission), Done::Committed { .. })
+        });
+        let (used, last_moment) = (prepare(&mut world, 1), Timestamp(expires * 1_000_000 - 1));
+        let backdated = world.build_at(MemberId(1), &used, last_moment);
+        assert_eq!(backdated.check(world.charter()), Ok(()));
+
+        let stopped = Vec::from_iter(ShardId(0).replicas().filter(|_| is_down));
+        stopped.iter().for_each(|it| world.crash_untidily(*it));
+        world.run_for(last_moment.since(world.now()) + ms(4_000));
+        stopped.iter().for_each(|it| world.start(*it));
+        assert!(!matches!(world.commit(&backdated), Done::Committed { .. }));
+        world.settle();
+        assert_eq!(prepare(&mut world, 1).reads, used.reads);
+    }
+}

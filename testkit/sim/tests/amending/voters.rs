@@ -1,5 +1,6 @@
 //! **Invariant: a change commits just if a threshold of the voters in force have signed it, and no one else has, and
-//! it leaves a list that no half can use and no tenth can block. A frozen signature counts only as the last resort.**
+//! it leaves a list that no half can use and no tenth can block. A frozen signature counts only as the last resort,
+//! and a new list must be able to do without any.**
 
 use std::collections::BTreeSet;
 
@@ -36,7 +37,9 @@ impl Model {
             |list: &BTreeSet<u16>| 2 * next.threshold > list.len() && next.threshold < list.len();
         let (sound, counted) = (signers - &self.frozen, signers - &next.frozen);
         let is_last_resort = !sound.is_empty() && sound == &self.voters() - &self.frozen;
+        let can_act = (&next.voters() - &next.frozen).len() >= next.threshold;
         signers.is_subset(&self.voters())
+            && (can_act || next.named == self.named)
             && next.named.as_ref().is_none_or(is_safe)
             && (sound.len() >= self.threshold || is_last_resort && counted.len() >= self.threshold)
     }
@@ -150,4 +153,18 @@ fn frozen_voters_are_replaced_while_one_is_left_and_a_thief_of_all_gains_nothing
         run.submit(Change { next: next.clone(), split: None, signers: signers.into() });
         assert_eq!(run.world.charter().version(), versions);
     }
+}
+
+#[test]
+fn the_charter_is_not_handed_to_voters_who_are_frozen_already() {
+    let mut run = Run::new(0);
+    [5, 6, 7].into_iter().for_each(|it| run.freeze(it));
+    for (still_frozen, versions) in [(&[5, 6, 7][..], 1), (&[6, 7], 1), (&[7], 2)] {
+        let frozen = still_frozen.iter().copied().collect();
+        let next = Model { named: Some([5, 6, 7].into()), threshold: 2, frozen };
+        run.submit(Change { next, split: None, signers: (0..5).collect() });
+        assert_eq!(run.world.charter().version(), versions);
+    }
+    run.thaw();
+    assert_eq!(run.world.charter().version(), 3);
 }
