@@ -506,3 +506,5 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [585. A ruling's parts named the other hospitals that had met its deductible](585-deductible-names-hospitals.md) (**open** below level 3)
 - [620. An amendment could hand the charter to voters who were all frozen](620-frozen-voters-are-named.md)
 - [621. An amendment could append a choice that the field had already](621-a-choice-twice.md)
+- [586. A call that failed took another hospital's key into a batch's whole parts](586-failed-call-withholds-nothing.md)
+- [587. An unknown outcome gave a call the whole of a mixed batch](587-unknown-outcome-shows-the-batch.md)

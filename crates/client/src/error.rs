@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ledgerline_commit::ReadError;
 use ledgerline_protocol::{
-    Charter, Header, Key, Proof, Refusal, ShardId, Submission, UnknownLevel, Verified, Violation,
+    Charter, Disclosure, Header, Key, Proof, Refusal, ShardId, Submission, UnknownLevel, Verified,
+    Violation,
 };
 use ledgerline_transport::Rejection;
 
@@ -71,8 +72,10 @@ pub enum Error {
     #[error("the outcome of transaction {} is not known yet", header.id())]
     Unknown {
         header: Header,
-        /// What was sent, if it was this call that sent it.
-        submission: Option<Submission>,
+        /// What may be shown of it, if it was this call that sent it. See [`Commit::submission`](crate::Commit::submission).
+        submission: Option<Disclosure>,
+        /// The whole of that, which is for its author's eyes only.
+        sent: Option<Submission>,
     },
 
     /// Changes have been missed for good. Take a snapshot, read what is there, and start a new feed
@@ -172,8 +175,9 @@ pub enum Outage {
 }
 
 impl Error {
-    pub(crate) fn unknown(submission: Submission) -> Error {
-        Error::Unknown { header: submission.header.clone(), submission: Some(submission) }
+    pub(crate) fn unknown(sent: Submission) -> Error {
+        let submission = Some(Disclosure::least_of(&sent));
+        Error::Unknown { header: sent.header.clone(), submission, sent: Some(sent) }
     }
 
     /// Gives a broken rule the name that it has in the charter.

@@ -86,7 +86,7 @@ impl Made {
     fn failed(&mut self, halt: impl Into<Halt>) {
         let Halt::Library(error) = halt.into() else { return self.call.answer = Answer::Failed };
         self.call.answer = match error {
-            Error::Unknown { header, submission: Some(_) } => return self.sent(header),
+            Error::Unknown { header, sent: Some(_), .. } => return self.sent(header),
             Error::Conflict => Answer::Conflict,
             Error::Denied(_) | Error::BrokenRule { .. } => Answer::Denied,
             Error::AlreadyExists { key } => Answer::Taken(key.to_string()),

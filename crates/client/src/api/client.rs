@@ -115,7 +115,7 @@ impl Client {
             charter if header.is_ahead_of(charter) => self.newest_charter().await.ok(),
             charter => Some(charter.clone()),
         };
-        let unknown = || Error::Unknown { header: header.clone(), submission: None };
+        let unknown = || Error::Unknown { header: header.clone(), submission: None, sent: None };
         charter.filter(|charter| !header.is_ahead_of(charter)).ok_or_else(unknown)
     }
 

@@ -60,7 +60,7 @@ impl Client {
         goal: Goal,
         deadline: Timestamp,
     ) -> Result<Outcome, Error> {
-        let unknown = || Error::Unknown { header: header.clone(), submission: None };
+        let unknown = || Error::Unknown { header: header.clone(), submission: None, sent: None };
         self.link()
             .learn_charter_by(deadline)
             .await

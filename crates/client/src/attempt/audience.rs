@@ -6,6 +6,8 @@ use std::sync::Arc;
 use ledgerline_protocol::Key;
 
 use super::read_write_set::ReadWriteSet;
+use crate::control::Setback;
+use crate::error::Error;
 use crate::link::Commit;
 
 type Parties = Arc<BTreeSet<String>>;
@@ -41,11 +43,6 @@ impl Audience {
         self.parties == other.parties
     }
 
-    /// The same parties, for a call that is to write nothing.
-    pub fn without_keys(&self) -> Audience {
-        Audience { parties: self.parties.clone(), ..Audience::default() }
-    }
-
     /// Whether its calls cannot be given the parts whole.
     pub fn needs_excerpts(&self) -> bool {
         self.is_mixed || !self.withheld.is_empty()
@@ -66,18 +63,30 @@ impl Audience {
         }
     }
 
-    /// The `commit` as one of its calls is given it. Excerpts show the keys that the call used, but none that was
-    /// written for other parties.
-    pub fn share_of(&self, mut commit: Commit, call: &ReadWriteSet) -> Commit {
-        if commit.submission.is_excerpt() {
-            let is_its_own = |key: &&Key| {
-                !self.withheld.contains(*key)
-                    && self.written_for.get(*key).is_none_or(|it| *it == call.audience.parties)
-            };
-            let read = call.versions().map(|(key, _)| key).chain(call.inherited.keys());
-            let used = read.chain(call.writes.keys());
-            commit.submission.show(&commit.sent, &used.filter(is_its_own).collect());
+    /// The `outcome` as one of its calls is given it.
+    pub fn share_of(
+        &self,
+        mut outcome: Result<Commit, Setback>,
+        call: &ReadWriteSet,
+    ) -> Result<Commit, Setback> {
+        match &mut outcome {
+            Ok(Commit { submission, sent, .. })
+            | Err(Setback {
+                error: Error::Unknown { submission: Some(submission), sent: Some(sent), .. },
+                ..
+            }) if submission.is_excerpt() => submission.show(sent, &self.keys_for(call)),
+            _ => {}
         }
-        commit
+        outcome
+    }
+
+    /// Excerpts show the keys that the `call` used, but none that was written for other parties.
+    fn keys_for<'a>(&self, call: &'a ReadWriteSet) -> BTreeSet<&'a Key> {
+        let is_its_own = |key: &&Key| {
+            !self.withheld.contains(*key)
+                && self.written_for.get(*key).is_none_or(|it| *it == call.audience.parties)
+        };
+        let read = call.versions().map(|(key, _)| key).chain(call.inherited.keys());
+        read.chain(call.writes.keys()).filter(is_its_own).collect()
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! It is open while calls join it. Then it is sent, and then it is over, with one outcome for all.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledgerline_protocol::{Charter, Key, Submission, Write, limits};
@@ -22,6 +22,8 @@ pub(crate) struct Batch {
     pub rw_set: Arc<ReadWriteSet>,
     pub calls: usize,
     pub progress: Progress,
+    /// Its `rw_set` once no more can join, for its seats.
+    closed: Arc<OnceLock<Arc<ReadWriteSet>>>,
     /// The most calls that each of its calls is willing to be one of.
     room: usize,
     /// Upper bounds on what any one shard will be sent.
@@ -32,7 +34,13 @@ pub(crate) struct Batch {
 impl Batch {
     pub fn new() -> Batch {
         let progress = Progress(watch::Sender::new(Stage::Open));
-        Batch { rw_set: Arc::default(), calls: 0, progress, room: MOST_CALLS, keys: 0, bytes: 0 }
+        let (rw_set, closed) = Default::default();
+        Batch { rw_set, calls: 0, progress, closed, room: MOST_CALLS, keys: 0, bytes: 0 }
+    }
+
+    /// All that its calls have done, which is now to be sent.
+    pub fn close(&self) -> &ReadWriteSet {
+        self.closed.get_or_init(|| self.rw_set.clone())
     }
 
     /// Whether it can take a call that is to be one of at most `room`.
@@ -101,7 +109,7 @@ impl Batch {
         all.listed_across.extend(&call.listed_across);
         all.assumed_absent.extend_from_slice(&call.assumed_absent);
         call.writes.iter().for_each(|(key, write)| all.write(key.clone(), write.clone()));
-        Some(Seat(self.progress.clone()))
+        Some(Seat { progress: self.progress.clone(), batch: self.closed.clone() })
     }
 
     /// Whether a vote on both together checks all that `call` relies on. A part names one version
@@ -145,8 +153,7 @@ pub(crate) struct Progress(watch::Sender<Stage>);
 enum Stage {
     Open,
     Sent(Submission),
-    /// If it is saved, with all that its calls did.
-    Over(Result<(Commit, Arc<ReadWriteSet>), Setback>),
+    Over(Result<Commit, Setback>),
 }
 
 impl Progress {
@@ -163,7 +170,7 @@ impl Progress {
         self.advance(|stage| matches!(stage, Stage::Open), || Stage::Sent(submission.clone()))
     }
 
-    pub fn end(&self, outcome: Result<(Commit, Arc<ReadWriteSet>), Setback>) {
+    pub fn end(&self, outcome: Result<Commit, Setback>) {
         self.advance(|stage| !matches!(stage, Stage::Over(_)), || Stage::Over(outcome));
     }
 
@@ -174,28 +181,34 @@ impl Progress {
 
 /// A call's place in a batch. Later calls have seen its writes, so if it is dropped before the batch
 /// is sent, the batch is given up and they run again.
-pub(crate) struct Seat(Progress);
+pub(crate) struct Seat {
+    progress: Progress,
+    batch: Arc<OnceLock<Arc<ReadWriteSet>>>,
+}
 
 impl Seat {
     /// Waits for the batch's outcome, which is unknown to this `call` if its own `patience` ends first.
     pub async fn outcome(self, call: &ReadWriteSet, patience: Duration) -> Result<Commit, Setback> {
-        let mut stage = self.0.0.subscribe();
+        let mut stage = self.progress.0.subscribe();
         let over = stage.wait_for(|stage| matches!(stage, Stage::Over(_)));
         drop(tokio::time::timeout(patience, over).await);
         if self.leave() {
             return Err(Error::from(Outage::TimedOut).into());
         }
-        match &*stage.borrow() {
+        let outcome = match &*stage.borrow() {
             Stage::Open => unreachable!("a batch that cannot be left is no longer open"),
             Stage::Sent(sent) => Err(Error::unknown(sent.clone()).into()),
-            Stage::Over(Ok((commit, all))) => Ok(all.audience.share_of(commit.clone(), call)),
-            Stage::Over(Err(setback)) => Err(setback.clone()),
+            Stage::Over(outcome) => outcome.clone(),
+        };
+        match self.batch.get() {
+            Some(all) => all.audience.share_of(outcome, call),
+            None => outcome,
         }
     }
 
     fn leave(&self) -> bool {
         let given_up = || Stage::Over(Err(Setback::sibling()));
-        self.0.advance(|stage| matches!(stage, Stage::Open), given_up)
+        self.progress.advance(|stage| matches!(stage, Stage::Open), given_up)
     }
 }
 

@@ -211,7 +211,7 @@ async fn send(member: Arc<Member>, mut ticket: Ticket) -> Ticket {
     let Some(Gathering { batch, deadlines, overtaken }) = open else { return ticket };
     let mut run = Run::new(&member, &Options::default(), Some(batch.progress.clone()));
     (run.retry.deadlines, run.retry.overtaken, run.tickets) = (deadlines, overtaken, vec![ticket]);
-    let outcome = run.save_alone(&batch.rw_set).await;
+    let outcome = run.save_alone(batch.close()).await;
     let mut ticket = run.tickets.pop().expect("it keeps its turn until it has the outcome");
     let mut blame = |setback: Setback| match (setback.source, &setback.error) {
         (Source::Votes, Error::Conflict) | (_, Error::Denied(_) | Error::AlreadyExists { .. }) => {
@@ -224,8 +224,7 @@ async fn send(member: Arc<Member>, mut ticket: Ticket) -> Ticket {
         }
         _ => setback,
     };
-    let saved = |it| (Commit { calls: batch.calls, ..it }, batch.rw_set.clone());
-    batch.progress.end(outcome.map(saved).map_err(&mut blame));
+    batch.progress.end(outcome.map(|it| Commit { calls: batch.calls, ..it }).map_err(&mut blame));
     ticket
 }
 

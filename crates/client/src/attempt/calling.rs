@@ -170,8 +170,8 @@ impl Run<'_> {
             self.trust_recalled(rw_set);
             Ok(effect)
         } else {
-            let commit = self.save_alone(rw_set).await?;
-            Ok(Effect::Committed(rw_set.audience.share_of(commit, rw_set)))
+            let outcome = self.save_alone(rw_set).await;
+            rw_set.audience.share_of(outcome, rw_set).map(Effect::Committed)
         }
     }
 

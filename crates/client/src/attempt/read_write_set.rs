@@ -68,7 +68,7 @@ impl ReadWriteSet {
     pub fn reads(&self) -> ReadWriteSet {
         let (seen, scans) = (self.seen.clone(), self.scans.clone());
         let (inherited, listed_across) = (self.inherited.clone(), self.listed_across.clone());
-        let (audience, presumed) = (self.audience.without_keys(), self.presumed.clone());
+        let (audience, presumed) = (self.audience.clone(), self.presumed.clone());
         let rest = ReadWriteSet::default();
         ReadWriteSet { seen, presumed, scans, listed_across, inherited, audience, ..rest }
     }

@@ -71,7 +71,7 @@ impl Run {
         };
         match (self.sweep(client, options, tell).await, last) {
             (Err(error @ Error::Ledger(Unknown { .. })), _) => Err(error),
-            (Err(_), Some(header)) => Err(Unknown { header, submission: None }.into()),
+            (Err(_), Some(header)) => Err(Unknown { header, submission: None, sent: None }.into()),
             (result, _) => result,
         }
     }

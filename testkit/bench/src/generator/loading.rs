@@ -112,12 +112,12 @@ impl Generator {
         let client = self.client(member);
         let submission = match client.transact(write).await {
             Ok(saved) => saved.expect_commit().sent.clone(),
-            Err(harbor::Error::Ledger(Error::Unknown { header, submission: Some(submission) })) => {
-                match persist(|| client.outcome(&header)).await? {
-                    Outcome::Committed(_) => submission,
-                    Outcome::Aborted => return Err(Error::Conflict),
-                }
-            }
+            Err(harbor::Error::Ledger(Error::Unknown {
+                header, sent: Some(submission), ..
+            })) => match persist(|| client.outcome(&header)).await? {
+                Outcome::Committed(_) => submission,
+                Outcome::Aborted => return Err(Error::Conflict),
+            },
             Err(harbor::Error::Ledger(error)) => return Err(error),
             Err(unready) => return Ok(Err(unready)),
         };

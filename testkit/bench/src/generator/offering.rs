@@ -259,7 +259,7 @@ impl Generator {
                 return Outcome::Saved { fast_path: fast, batched };
             }
             Err(harbor::Error::Ledger(error)) => match error {
-                Error::Unknown { submission: Some(mut submission), .. } => {
+                Error::Unknown { sent: Some(mut submission), .. } => {
                     if let Some(call) = call {
                         self.note_call(call, &mut submission);
                     }

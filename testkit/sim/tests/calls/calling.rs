@@ -156,7 +156,7 @@ impl Calls {
             }
             Done::Committed { .. } => self.end(number, Ok(())),
             Done::Unknown { header } => {
-                self.end(number, Err(Error::Unknown { header, submission: None }))
+                self.end(number, Err(Error::Unknown { header, submission: None, sent: None }))
             }
             other => panic!("{other:?}"),
         }

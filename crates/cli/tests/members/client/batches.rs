@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use futures::future::join_all;
-use ledgerline_client::{KeyRange, Outage, Outcome, ShardId, TableTerms, Violation, limits};
+use ledgerline_client::{Key, KeyRange, Outage, Outcome, ShardId, TableTerms, Violation, limits};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 
@@ -45,6 +45,11 @@ struct Line {
 
 impl Line {
     async fn held(client: &Client) -> Line {
+        Line::held_for(client, None).await
+    }
+
+    /// The call that holds it concerns this `party`.
+    async fn held_for(client: &Client, party: Option<&'static str>) -> Line {
         let line = Line { client: client.clone(), gate: Arc::new(Semaphore::new(0)) };
         let (client, gate, has_turn) = (client.clone(), line.gate.clone(), Arc::new(Notify::new()));
         let (tell, mut attempts) = (has_turn.clone(), 0);
@@ -52,6 +57,7 @@ impl Line {
             attempts += 1;
             let (gate, tell, is_turn) = (gate.clone(), tell.clone(), attempts > 1);
             async move {
+                party.inspect(|it| transaction.concerns(it));
                 transaction.put("rec/r0/g/held", "");
                 if is_turn {
                     tell.notify_one();
@@ -769,4 +775,63 @@ async fn a_wrong_guess_is_found_out_before_it_can_abort_a_batch() {
     let saved = all_saved(calls).await;
     assert!(saved.iter().all(|it| it.expect_commit().calls == 4));
     assert_counted(&client, &saved).await;
+}
+
+#[tokio::test]
+async fn what_a_failed_call_withholds_is_not_shown_to_the_others_of_its_party() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let (secret, mut calls) = (Key::from("rec/r0/g/secret"), Vec::new());
+    // A batch for one party alone.
+    let line = Line::held_for(&client, Some("one")).await;
+    for fails in [true, false] {
+        let secret = secret.clone();
+        let work = move |transaction: Transaction| {
+            let secret = secret.clone();
+            async move {
+                transaction.concerns("one");
+                if fails && transaction.mentions(&secret, "other") {
+                    transaction.get(secret).await?;
+                    return count(transaction).await.and(Err(Error::CursorExpired));
+                }
+                count(transaction).await
+            }
+        };
+        calls.push(line.add(batched(), work).await);
+    }
+    line.release();
+
+    assert_eq!(calls.remove(0).await.unwrap().unwrap_err(), Error::CursorExpired);
+    let commit = all_saved(calls).await.remove(0).commit.unwrap();
+    assert!(commit.sent.parts[0].1.items.iter().any(|it| it.key == secret));
+    let shown = commit.submission.parts[0].1.items.iter().map(|it| it.key.as_str());
+    assert_eq!(Vec::from_iter(shown), [HOT]);
+}
+
+#[tokio::test]
+async fn an_unknown_outcome_shows_no_more_of_a_batch_than_a_commit_would() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let (line, mut calls) = (Line::held(&client).await, Vec::new());
+    let timeout = Duration::from_secs(10);
+    for party in ["one", "other"] {
+        let work = move |transaction: Transaction| async move {
+            transaction.concerns(party);
+            transaction.put(format!("rec/r0/g/{party}"), "");
+            Ok(0)
+        };
+        calls.push(line.add(Options { timeout, ..batched() }, work).await);
+    }
+    cluster.replicas().iter().for_each(|replica| cluster.pause(*replica).unwrap());
+    line.release();
+
+    for (call, own) in calls.into_iter().zip(["rec/r0/g/one", "rec/r0/g/other"]) {
+        let error = call.await.unwrap().unwrap_err();
+        let Error::Unknown { header, submission: Some(shown), sent: Some(sent) } = error else {
+            panic!("{error:?}")
+        };
+        assert!(shown.is_of(&header) && sent.parts[0].1.items.len() == 3);
+        assert_eq!(Vec::from_iter(shown.writes().map(|(key, _)| key.as_str())), [own]);
+    }
+    cluster.replicas().iter().for_each(|replica| cluster.resume(*replica).unwrap());
 }

@@ -116,7 +116,7 @@ impl Settler {
             drop(turn);
         }
         let unknown = all.unknown.first().cloned();
-        let unknown = unknown.map(|header| Unknown { header, submission: None }.into());
+        let unknown = unknown.map(|header| Unknown { header, submission: None, sent: None }.into());
         Settled { failure: unknown.or(all.failure), ..all }
     }
 
@@ -190,7 +190,7 @@ impl Settler {
                 match self.client.outcome(&header).await {
                     Ok(Outcome::Committed(_)) => Some(header),
                     Ok(Outcome::Aborted) => return Err(Unavailable(Outage::TimedOut).into()),
-                    Err(_) => return Err(Unknown { header, submission: None }.into()),
+                    Err(_) => return Err(Unknown { header, submission: None, sent: None }.into()),
                 }
             }
             Err(apart) => return Err(apart),
