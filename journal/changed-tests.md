@@ -221,3 +221,23 @@ An independent check read each of these beside its earlier form.
 | Bug 168's expected failure gave way to three tests at a third of a record's capacity, and one at the old rate | **Weaker, and openly so. It is a limit, and no fix:** the old load fails as it did. That load was all that a record takes, so 99.9% could not be had. The new load follows the measured capacity, but the demand of 3.5 round trips keeps it from shrinking unseen. The test at the old rate allows four fifths to fail, so it would miss a small loss. Nothing tests half of the capacity, where real traces lost 5 and 22% |
 | The manual's limit | **True of the simulator,** whose replicas take no time. Real processes on a loaded machine took 20 updates a second at 10 ms, and not 33. The manual now says that busy machines take fewer |
 | The tests of hostile writers allow a twentieth more failures than the control | **Too easy.** On one seed that hid [a real loss](bugs/593-false-ages-with-priority.md), which now has an expected failure |
+
+## The changes since 14efdf45
+
+An independent check read those that came with excerpts, the feed's authors, the inbox, the table of entries, key digests and bugs 537 and 601. It ran only the tests that it restored.
+
+| test | change | verdict |
+|---|---|---|
+| `a_ruling_reads_its_patients_other_claims_together` | Its round trips were divided by its attempts | **Eased,** so that 15 claims read one by one would have passed. **Restored:** both attempts together take 7, and the bound is under 15 again |
+| The same | Its other claims are now passed over for their procedures | **Eased,** since nothing then read their rulings and voids. **Restored** by `and_the_rulings_of_those_that_it_repeats`, which takes 8 |
+| `a_search_leaps_over_runs_...` | Moved from `mail-box` to `mail` | As strict on leaps, but **nothing bounded** the search that now needs none. **Restored:** both run |
+| `a_rulings_parts_show_no_other_hospitals_claim` | Moved. It searches the file's bytes, and needs a mixed batch | Stricter. Its twin at level 2 has the old assertions |
+| `the_cost_of_a_search_tells_nothing_of_anothers_record` | No longer expected to fail | Stricter: the same probe, bounded both ways. What is left of 537 has two expected failures |
+| `the_order_of_answers_does_not_single_out_...` | Aims with the reader's own keys | As strict. Another's key no longer moves a search, which a new test shows |
+| The screen's unit tests | No longer try a finding on another batch or sender | As strict. A finding is a private field of its batch. A wrong signer and a longer charter are still tried |
+| The simulator's nodes | Screen after the liar's intercept, and cross-check every survey | Stricter, and as the server does |
+| `keys_with_one_hash_are_kept_apart` | Real collisions among 3,000 keys, for one forged pair | Stricter |
+| Those with `Done::Aborted`, and the driver's | One more field, and a shared helper | Stricter, and the same |
+| `feed.rs` | Its world is at level 3 | As strict. One script keeps level 2, and the random runs check pages at level 1 |
+| The fuzz target for parts | Decodes a `Disclosure` | As strict for whole parts. It now has an excerpt and an itemised part as seeds, and demands one encoding |
+| The planted rows | Follow their code | As strict by reading, but for "three votes are a certificate", which now needs a second edit. None was run by this check |

@@ -153,7 +153,19 @@ async fn an_insurers_first_offers_share_their_round_trips() {
 /// A day's short codes share a key of `service`, so each of these rulings is compared with all those before it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ruling_reads_its_patients_other_claims_together() {
-    const CLAIMS: u64 = 16;
+    assert_eq!(read_together(CLAIMS..=CLAIMS).await, [CLAIMS, 1], "other procedures' rulings");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn and_the_rulings_of_those_that_it_repeats() {
+    assert_eq!(read_together(1..=CLAIMS).await, [CLAIMS; 2]);
+}
+
+const CLAIMS: u64 = 16;
+
+/// Each claim is for a procedure of its own, and the last for these `codes`. Says how many claims and responses its
+/// ruling has used.
+async fn read_together(codes: std::ops::RangeInclusive<u64>) -> [u64; 2] {
     let cluster = TestCluster::start(&harbor_plan(1, 8));
     let exchange = Exchange::open(&cluster).await;
     let (insurer, hospital) = (&exchange.insurer, &exchange.hospital);
@@ -166,22 +178,23 @@ async fn a_ruling_reads_its_patients_other_claims_together() {
     save(hospital, Accept { contract, offer: None }).await.unwrap();
     exchange.cover(&claim(1).coverage(), true, 0).await;
     for id in 1..=CLAIMS {
-        let bill = Submit::new(claim(id), vec![Line::new(id.to_string(), 100)]);
+        let codes = if id < CLAIMS { id..=id } else { codes.clone() };
+        let bill = Submit::new(claim(id), codes.map(|it| Line::new(it.to_string(), 100)).collect());
         save(hospital, Submit { reference: Some(id.to_string()), ..bill }).await.unwrap();
         if id < CLAIMS {
             save(insurer, Adjudicate::new(claim(id))).await.unwrap();
         }
     }
     // It has none of them in its cache.
-    let (fresh, ruling) = (cluster.client(0).await, &Adjudicate::new(claim(CLAIMS)));
+    let fresh = cluster.client(0).await;
+    let ruling = &Adjudicate { accept_doubts: true, ..Adjudicate::new(claim(CLAIMS)) };
     let work = |transaction: Transaction| async move { ruling.run(&transaction).await };
     let options = Options { timeout: PATIENCE, ..Options::default() };
     fresh.meter().take();
     let saved = fresh.transact_with(options, work).await.unwrap();
     let (asked, others) = (fresh.meter().take(), CLAIMS as usize - 1);
-    let round_trips = asked.round_trips / saved.attempts as usize;
-    assert!(asked.reads >= others && round_trips < others, "{asked:?}");
+    assert!(asked.reads >= others && asked.round_trips < others, "{asked:?}");
     let items = &saved.expect_commit().sent.parts[0].1.items;
-    let count = |table| items.iter().filter(|it| it.key.as_str().starts_with(table)).count();
-    assert_eq!(["claim/", "response/"].map(count), [others + 1, 1], "other procedures' rulings");
+    let count = |table| items.iter().filter(|it| it.key.as_str().starts_with(table)).count() as u64;
+    ["claim/", "response/"].map(count)
 }

@@ -72,16 +72,27 @@ fn pages_are_the_same_however_many_of_others_records_must_be_passed() {
 
 #[test]
 fn a_search_leaps_over_runs_of_others_keys_and_misses_none_of_its_own() {
+    search_among_others("mail", "mail/0");
+}
+
+#[test]
+fn nor_does_one_go_through_them_where_it_can_begin_at_its_members_name() {
+    search_among_others("mail-box", "mail-box");
+}
+
+/// The names of its readers follow `before_name`.
+fn search_among_others(table: &str, before_name: &str) {
     let mut world = World::new(setup());
     let names = ["m0", "m1-", "m1", "m10", "m2"];
-    let boxes = |to: &'static str| (0..1_000).map(move |from| format!("mail/0/{to}/{from:04}"));
+    let boxes =
+        |to: &'static str| (0..1_000).map(move |from| format!("{before_name}/{to}/{from:04}"));
     put_all(&mut world, names.into_iter().flat_map(boxes), 100);
     let seal = seal(&mut world);
     let scanned = |world: &World| {
         SHARD.replicas().map(|it| world.instance(it).store().scanned_bytes()).sum::<usize>()
     };
     let before = scanned(&world);
-    let page = read(&mut world, READER, query(seal, SHARD, "mail", None, 5_000)).unwrap();
+    let page = read(&mut world, READER, query(seal, SHARD, table, None, 5_000)).unwrap();
     assert_eq!((keys(&page), page.more), (boxes("m1").collect(), false));
     assert!(scanned(&world) - before < 3 * 2_000 * 150, "it has gone through others' records");
 }
