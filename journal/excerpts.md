@@ -80,4 +80,24 @@ changes and on the one after. Each run had 83,334 calls, and a clean audit.
 | reads for each call | 2.84, 2.70, 2.71 | 2.45, 2.45, 2.44 |
 | a replica's µs for each part | 146, 138, 153 | 131, 131, 131 |
 
-**The conflicts that are left were not traced.** The traces above had no attackers. Nor was the hashing of an itemised part timed by itself.
+**The conflicts that are left were not traced.** The traces above had no attackers.
+
+## An independent check
+
+It found no way to forge an excerpt, by reading. The hashes of a part, a list, an item, the rest and a salt each have their own domain, and every
+salt comes from the part's, which no excerpt holds. It found two ways round an excerpt, in the client: bugs
+[586](bugs/586-failed-call-withholds-nothing.md) and [587](bugs/587-unknown-outcome-shows-the-batch.md).
+
+A replica hashes a part as it decodes it, before it knows the level. These are the best of 200 decodings of a part of 3,001 items with empty keys, on a
+busy machine.
+
+| each item writes | plain | itemised |
+|---|---|---|
+| nothing | 167 µs | 770 µs |
+| 1 byte | 811 µs | 1,527 µs |
+| 256 bytes | 1,857 µs | 2,235 µs |
+
+So an item costs up to 0.24 µs more. A sender pays for each field, and the dearest part for its fields now takes 1.9 times what it did. The charge was not raised.
+
+No random run drew an itemised part. Their ranges now repeat from seed 4000000000000 at level 3, where half of all
+transactions are itemised, so those parts meet the log, the spill, hand-overs, backups, splits and the auditor. The older seeds run as they did.

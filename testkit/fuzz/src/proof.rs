@@ -4,12 +4,15 @@
 use std::cell::RefCell;
 use std::sync::LazyLock;
 
-use ledgerline_protocol::{Contradiction, Disclosure, Header, Proof, Verifier, decode, encode};
-use ledgerline_samples::{contradiction, payment, proofs, verifier};
+use ledgerline_protocol::{
+    Contradiction, Disclosed, Disclosure, Header, Proof, Submission, Verifier, decode, encode,
+};
+use ledgerline_samples::{contradiction, excerpt, itemised_payment, payment, proofs, verifier};
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let proofs = proofs().into_iter().map(|(_, proof)| encode(&proof));
-    proofs.chain([encode(&payment()), encode(&contradiction())]).collect()
+    let parts = [encode(&payment()), encode(&itemised_payment()), encode(&excerpt())];
+    proofs.chain(parts).chain([encode(&contradiction())]).collect()
 }
 
 pub fn run(input: &[u8]) -> bool {
@@ -30,9 +33,20 @@ fn as_proof(input: &[u8]) -> bool {
 
 fn as_parts(input: &[u8]) -> bool {
     let Ok(parts) = decode::<Disclosure>(input) else { return false };
-    let matches = parts.is_of(payment_header());
-    assert!(!matches || parts == Disclosure::least_of(&payment()), "forged parts");
-    matches
+    assert!(encode(&parts) == input, "a second encoding of {parts:?}");
+    static SENT: LazyLock<[Submission; 2]> = LazyLock::new(|| [payment(), itemised_payment()]);
+    let Some(sent) = SENT.iter().find(|it| parts.is_of(&it.header)) else { return false };
+    assert_eq!(parts.parts.len(), sent.parts.len(), "a part is left out");
+    for ((_, shown), (_, part)) in parts.parts.iter().zip(&sent.parts) {
+        let is_true = match shown {
+            Disclosed::Whole(whole) => whole == part,
+            Disclosed::Excerpt(_) => {
+                part.is_itemised && shown.items.iter().all(|it| part.items.contains(it))
+            }
+        };
+        assert!(is_true, "forged parts");
+    }
+    true
 }
 
 fn as_contradiction(input: &[u8]) -> bool {

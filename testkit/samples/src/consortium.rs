@@ -3,9 +3,9 @@
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use ledgerline_protocol::{
-    Charter, ConsortiumId, Draft, Hasher, Kind, MacKeys, MemberId, MemberTerms, ReplicaId,
-    ReplicaTerms, Seat, SecretKey, ShardId, ShardTerms, Signer, Submission, TableTerms, Terms,
-    Timestamp, Timing, Verifier, Version, Write,
+    Charter, ConsortiumId, Disclosure, Draft, Hasher, Kind, MacKeys, MemberId, MemberTerms,
+    ReplicaId, ReplicaTerms, Seat, SecretKey, ShardId, ShardTerms, Signer, Submission, TableTerms,
+    Terms, Timestamp, Timing, Verifier, Version, Write,
 };
 
 /// `m0`. `m1` is an insurer too.
@@ -118,16 +118,32 @@ pub fn build(author: MemberId, draft: &Draft) -> Submission {
 
 /// The insurer pays the hospital 100, across shards 0 and 1, with every kind of write.
 pub fn payment() -> Submission {
+    build(INSURER, &paying())
+}
+
+/// The same payment, in parts that have excerpts.
+pub fn itemised_payment() -> Submission {
+    build(INSURER, &Draft { is_itemised: true, ..paying() })
+}
+
+/// The [`itemised_payment`], showing only the deed and what the hospital was paid.
+pub fn excerpt() -> Disclosure {
+    let (sent, keys) = (itemised_payment(), ["cash/r1/m2", "deed/r0/m0/7"].map(Into::into));
+    let mut excerpt = Disclosure::least_of(&sent);
+    excerpt.show(&sent, &keys.iter().collect());
+    excerpt
+}
+
+fn paying() -> Draft {
     let writes = [
         ("cash/r0/m0", Write::Add(-100)),
         ("cash/r1/m2", Write::Add(100)),
         ("deed/r0/m0/7", Write::Put("paid in full".into())),
         ("note/r1/m0/7", Write::Delete),
     ];
-    let draft = Draft {
+    Draft {
         reads: [("deed/r0/m0/7".into(), Version::Absent)].into(),
         writes: writes.map(|(key, write)| (key.into(), write)).into(),
         ..Draft::default()
-    };
-    build(INSURER, &draft)
+    }
 }

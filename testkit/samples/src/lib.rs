@@ -9,7 +9,8 @@ mod messages;
 
 pub use amendment::{amendment, amendment_at, next_terms, proposal};
 pub use consortium::{
-    HOSPITAL, INSURER, TS, build, charter, key, mac_keys, payment, replica, signer, terms, verifier,
+    HOSPITAL, INSURER, TS, build, charter, excerpt, itemised_payment, key, mac_keys, payment,
+    replica, signer, terms, verifier,
 };
 pub use evidence::{
     ack, certificate, contradiction, outcomes, proof, proofs, receipt, receipts, relayed,

@@ -10,8 +10,8 @@ use ledgerline_protocol::{
     Lack, Level, Levels, Listed, Message, Op, Page, PageQuery, Part, Peer, Phase, Place, Position,
     Priority, Query, Quiet, Reached, Reason, Reasons, ReceiptsQuery, Refusal, Reply, Request, Rest,
     Revocation, Row, Said, Scan, Seal, Seat, Selection, ShardId, Show, Signed, Sought, Statement,
-    Step, Stranded, Subject, TablePage, TableQuery, TableRow, Tallies, Target, Use, Version,
-    Violation, Walk, Watermark, Welcome,
+    Step, Stranded, Subject, Submission, TablePage, TableQuery, TableRow, Tallies, Target, Use,
+    Version, Violation, Walk, Watermark, Welcome,
 };
 
 use crate::{
@@ -33,8 +33,11 @@ pub fn messages() -> Vec<(String, Message)> {
         [("note/r0/m0/1", Use::Read), ("note/r0/m0/2", Use::Update), ("note/r0/m0/", Use::Scan)];
     let priority = Priority(uses.map(|(key, how)| (key.into(), how)).into());
     let priority = vec![("priority", Request::Priority { call: 10, priority }.into())];
+    let Submission { header, mut parts } = crate::itemised_payment();
+    let itemised =
+        vec![("prepare-itemised", Request::Prepare { header, part: parts.remove(0).1 }.into())];
     let later = on_freezes().into_iter().chain(on_revivals());
-    let later = later.chain([("reply", delay), ("request", priority)]);
+    let later = later.chain([("reply", delay), ("request", priority), ("request", itemised)]);
     first.into_iter().chain(later.map(|(family, it)| named(family, it))).flatten().collect()
 }
 

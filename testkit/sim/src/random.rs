@@ -24,7 +24,7 @@ mod wedges;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::{MemberId, Phase, ReplicaId, ShardId, Timestamp};
+use ledgerline_protocol::{Level, MemberId, Phase, ReplicaId, ShardId, Timestamp};
 
 use crate::dice::Dice;
 use crate::{Rule, Ticket, Weather, World, ms};
@@ -40,6 +40,9 @@ pub use trade::FIRST_TRADING_SEED;
 
 const HONEST_MEMBERS: [MemberId; 4] = [MemberId(0), MemberId(1), MemberId(2), MemberId(3)];
 const HOSTILE_MEMBERS: [MemberId; 2] = [MemberId(4), MemberId(5)];
+
+/// From here the ranges of seeds repeat, with itemised parts. A run is founded at level 3, unless it is to raise the level.
+pub const FIRST_LEVEL_3_SEED: u64 = 4_000_000_000_000;
 
 /// One run in so many has a member overdraw its lock time, which chance alone seldom does.
 const HOGGED_ONE_IN: u64 = 31;
@@ -112,8 +115,13 @@ struct Run {
 /// Runs one seed, printing every message and fault if `trace`. Panics on any violation.
 pub fn run(seed: u64, trace: bool) -> Summary {
     let mut dice = Dice::new(seed);
-    let plan = Plan::draw(seed, &mut dice);
+    let (mut plan, is_of_level_3) =
+        (Plan::draw(seed % FIRST_LEVEL_3_SEED, &mut dice), seed >= FIRST_LEVEL_3_SEED);
+    if is_of_level_3 && !charters::may_mix_builds(plan.setup.seed) {
+        plan.setup.level = Level::THIRD;
+    }
     let mut world = World::unpowered(&plan.setup);
+    world.itemises = is_of_level_3;
     (world.tracing, world.hints, world.keeps_inboxes) = (trace, plan.hints, false);
     world.note(|| format!("{plan:#?}"));
     let troubled = vec![None; growth::MOST_SHARDS];

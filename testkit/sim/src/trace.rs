@@ -91,7 +91,8 @@ fn batch(batch: &Batch) -> String {
 fn request(request: &Request) -> String {
     match request {
         Request::Prepare { header: of, part, .. } => {
-            format!("prepare {} {}", header(of), in_detail(&(&part.items, &part.scans)))
+            let form = if part.is_itemised { " itemised" } else { "" };
+            format!("prepare {}{form} {}", header(of), in_detail(&(&part.items, &part.scans)))
         }
         Request::Withdraw { header: of } => format!("withdraw {}", header(of)),
         Request::Inquire { header: of } => format!("inquire {}", header(of)),

@@ -72,6 +72,8 @@ pub struct World {
     pub(crate) hints: bool,
     /// Whether the operator of a replica that has stopped as too old starts the next build at once.
     pub(crate) upgrades_late: bool,
+    /// Whether half of the transactions that it builds are itemised, where the level allows that.
+    pub(crate) itemises: bool,
     pub(crate) tracing: bool,
     fingerprint: u64,
 }
@@ -119,6 +121,7 @@ impl World {
             keeps_inboxes: true,
             hints: false,
             upgrades_late: false,
+            itemises: false,
             tracing: std::env::var_os("LEDGERLINE_TRACE").is_some(),
             fingerprint: 0,
             charter,

@@ -47,6 +47,18 @@ fn a_slice_of_seeds_that_add_shards_passes() {
     }
 }
 
+#[test]
+fn a_slice_of_seeds_with_itemised_parts_passes() {
+    let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let firsts = [0, random::FIRST_TRADING_SEED, random::FIRST_SPLITTING_SEED];
+    for first in firsts.map(|it| random::FIRST_LEVEL_3_SEED + it) {
+        let sweep = random::sweep(first..first + SEEDS_PER_CORE / 8, cores, 1, |_| {});
+        if let Some(failure) = sweep.failures.first() {
+            panic!("{failure}");
+        }
+    }
+}
+
 /// Four replicas work, epochs are short, and each spills all that it may.
 #[test]
 fn four_decide_although_the_one_that_knows_the_outcome_spills_it() {

@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     Contents, Item, Message, Part, Request, Stamp, Submission, Version, WIRE_VERSION, Write,
     decode, decode_stored, encode, limits,
 };
-use ledgerline_samples::{messages, payment, proofs};
+use ledgerline_samples::{excerpt, messages, payment, proofs};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/protocol/wire.txt");
 
@@ -17,7 +17,8 @@ fn the_format_is_the_one_in_the_fixtures() {
     let messages = messages().into_iter().map(|(name, message)| (name, encode(&message)));
     let proofs =
         proofs().into_iter().map(|(name, proof)| (format!("proof-{name}"), encode(&proof)));
-    let samples = messages.chain(proofs).chain([("parts".into(), encode(&payment()))]);
+    let parts = [("parts".into(), encode(&payment())), ("excerpt".into(), encode(&excerpt()))];
+    let samples = messages.chain(proofs).chain(parts);
     let lines = samples.map(|(name, bytes)| format!("{name} {}\n", hex::encode(bytes)));
     let actual: String = [format!("version {WIRE_VERSION}\n")].into_iter().chain(lines).collect();
     if env::var_os("UPDATE_FIXTURES").is_some() {

@@ -143,3 +143,24 @@ fn net_effect(commits: &[Commit], writes: &[PlacedWrite], level: Level) -> Writt
         Write::Add(_) => Written::Added(writes.iter().filter_map(add).collect()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{Submission, decode};
+
+    use super::*;
+    use crate::state::schema::History;
+
+    /// A replica of the last release must write the same history, and could not decode the new form.
+    #[test]
+    fn a_delete_names_its_transaction_only_from_level_3() {
+        let Submission { header, mut parts } = ledgerline_samples::payment();
+        let commits = [Commit { header, part: parts.remove(1).1 }];
+        let [before, after] = [Level::SECOND, Level::THIRD].map(|level| {
+            let row = decode(&cut(&commits, 0, level).history_row).unwrap();
+            let History::Slice { mut written, .. } = row else { panic!("it is a slice") };
+            written.pop().unwrap()
+        });
+        assert!(matches!((before, after), (Written::Deleted, Written::DeletedBy(0))));
+    }
+}

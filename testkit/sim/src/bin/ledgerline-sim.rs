@@ -22,6 +22,7 @@ struct Options {
     seeds: u64,
     /// The first seed. From 1000000000000 on, each has a liar and an outage together. From
     /// 500000000000 and from 1500000000000, bills race against credit limits. From 2000000000000 on, each adds shards, and from 3000000000000 on splits them.
+    /// From 4000000000000 these ranges repeat at level 3, with itemised parts.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// Print every message and fault.

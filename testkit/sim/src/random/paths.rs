@@ -159,6 +159,7 @@ impl Coverage {
 
     /// The paths that the seeds from `first_seed` on can reach, and have not.
     pub fn unreached(&self, first_seed: u64) -> Vec<&'static str> {
+        let first_seed = first_seed % super::FIRST_LEVEL_3_SEED;
         let undrawn = NOT_BESIDE_AN_OUTAGE.map(|path| Path::NAMES[path as usize]);
         let of_growth = OF_GROWTH.map(|path| Path::NAMES[path as usize]);
         let [split, listed] =

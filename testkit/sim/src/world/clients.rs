@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_adversary::{Hostile, Misbehaviour};
 use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, Idle, QueueDelay, Session};
 use ledgerline_protocol::{
-    Address, Answer, Charter, Check, Decision, Draft, Entry, Header, Key, MemberId, Message,
+    Address, Answer, Charter, Check, Decision, Draft, Entry, Header, Key, Level, MemberId, Message,
     Priority, Query, ReplicaId, Reply, Request, ShardId, Stamp, Submission, Tag, Target, Timestamp,
     Use, Verifier, Violation, Write,
 };
@@ -136,7 +136,12 @@ impl World {
         draft: &Draft,
         ts: Timestamp,
     ) -> Result<Submission, Violation> {
-        draft.build(&self.charter, author, ts, self.dice.bytes())
+        let (charter, entropy): (_, [u8; 32]) = (&self.charter, self.dice.bytes());
+        if self.itemises && entropy[0] % 2 == 0 && charter.level_at(ts) >= Level::THIRD {
+            return Draft { is_itemised: true, ..draft.clone() }
+                .build(charter, author, ts, entropy);
+        }
+        draft.build(charter, author, ts, entropy)
     }
 
     /// Builds a transaction that writes one record without reading it.
