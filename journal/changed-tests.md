@@ -241,3 +241,23 @@ An independent check read those that came with excerpts, the feed's authors, the
 | `feed.rs` | Its world is at level 3 | As strict. One script keeps level 2, and the random runs check pages at level 1 |
 | The fuzz target for parts | Decodes a `Disclosure` | As strict for whole parts. It now has an excerpt and an itemised part as seeds, and demands one encoding |
 | The planted rows | Follow their code | As strict by reading, but for "three votes are a certificate", which now needs a second edit. None was run by this check |
+
+### The tests of feeds' authors, of the mirror's engine and of catching up
+
+An independent check judged these by reading.
+
+| change | verdict |
+|---|---|
+| The simulator's tests of feeds run at level 3, where they ran at level 1 | As strict at level 3, and two assert more. Pages without ops keep one script, and `wire.txt` pins their bytes and digest, so the swap of a value under a true digest needs no second run |
+| `pages_are_the_same_...` blanks the stamp in the op | As strict. Stamps are salted, and were blanked before. The author is now compared too |
+| The feed's auditor checks ops, and the liar may swap one | Stricter. Below level 3 the liar draws its dice as before |
+| The planted "a page's digest leaves out its values" | The same bug in the new text. Neither it nor the new one for authors has been run |
+| Harbor's tests of the mirror, Python's test of feeds, and `wire.txt` | Only imports, an argument, further assertions and a new line |
+| The third case of `nor_a_record_that_is_missing_or_old_or_deleted` | As strict. A deleted record is no longer asked for, so its old row cannot be offered. The case now demands that the copier catches up without it, and the world still compares the stores at every seal |
+
+**Can a catch-up that takes empty and deleted records from the history store a wrong value?** No way was found. It stores
+only the one row that it would have accepted from a peer, at the same point: once the history is replayed through the
+snapshot, and for keys that the shard owns there. A later write replaces a key's row in `WANTED` and removes it from those
+taken, and a new copy first clears what an earlier one left. The rows go through `write_copied`, as fetched ones do, so
+the cache and the held snapshots see them. One net has gone: a fault in `WANTED` used to stall the copy, since no peer's
+page would match. For these rows it would now be stored, and left to the scrub.

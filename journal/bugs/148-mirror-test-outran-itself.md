@@ -11,3 +11,18 @@ failure](../mirror-receipts.md) had been put down to slow receipts, which only m
 
 **Fix.** After 30 kills while loading, lives grow until the mirror is complete. The workload, the seeds, the deadline,
 the kills that are required and every assertion are as before.
+
+**It still fails on a starved machine.** It failed once in a loaded full run, just after the mirror's engine had moved to
+`crates/sql`, and that output was lost. An independent check saw it pass on four cores at a load average of 85. Three
+copies on two cores, at 130, all ran into the two minutes' deadline: each mirror was killed 36 to 41 times loading, and 0
+to 4 times complete. None had lost a row. The test was not run before the move under that load. But by reading, a step
+asks and writes the same as before, and the two builds were timed side by side, three times each:
+
+| 100 claims, in steps of one | before the move | after, with the commands' crates not optimised |
+|---|---|---|
+| From the start to the first step | 180 to 205 ms | 176 to 190 ms |
+| The whole, with its wait for a seal | 4.9 to 6.9 s | 4.9 to 8.6 s |
+| The mirror's CPU | 0.37 to 0.41 s | 0.61 to 0.66 s |
+
+So the deadline measures the machine. Besides, lives that have grown long shrink only by a third each time, though
+a complete mirror must be killed ten times. The test is unchanged.

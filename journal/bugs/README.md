@@ -508,3 +508,5 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [621. An amendment could append a choice that the field had already](621-a-choice-twice.md)
 - [586. A call that failed took another hospital's key into a batch's whole parts](586-failed-call-withholds-nothing.md)
 - [587. An unknown outcome gave a call the whole of a mixed batch](587-unknown-outcome-shows-the-batch.md)
+- [615. `mirror --once` left its tables at different moments](615-tables-of-two-moments.md)
+- [616. A mirror took its user's table for one that had been dropped](616-name-of-a-dropped-table.md)

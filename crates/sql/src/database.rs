@@ -192,11 +192,6 @@ impl Connection {
         matches!(self.driver, Driver::Sqlite(_))
     }
 
-    /// A name as [`names`](Self::names) gives it.
-    pub(crate) fn folded(&self, name: &str) -> String {
-        if self.is_sqlite() { name.to_ascii_lowercase() } else { name.into() }
-    }
-
     /// `statements` are a mirror's own: a record is only ever a parameter, and a name from the charter is quoted.
     fn named(&self, statements: &str) -> AssertSqlSafe<String> {
         let ends_word = |it: char| !it.is_ascii_alphanumeric() && it != '_';
@@ -217,6 +212,19 @@ impl Connection {
             }
         };
         self.texts(query, &[]).await
+    }
+
+    /// There are none if there is no such table, where it would create one.
+    pub(crate) async fn columns_of(&mut self, table: &str) -> Result<Vec<String>, Error> {
+        let query = match self.driver {
+            Driver::Sqlite(_) => "SELECT name FROM pragma_table_info($1)",
+            Driver::Postgres(_) => {
+                "SELECT CAST(attname AS TEXT) FROM pg_attribute JOIN pg_class ON attrelid = pg_class.oid
+                 JOIN pg_namespace ON relnamespace = pg_namespace.oid
+                 WHERE nspname = current_schema() AND CAST(relname AS TEXT) = $1"
+            }
+        };
+        self.texts(query, &[table]).await
     }
 
     pub async fn run(&mut self, statements: &str) -> Result<(), Error> {

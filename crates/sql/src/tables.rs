@@ -44,7 +44,8 @@ impl Tables {
         Ok(())
     }
 
-    /// Returns the furthest behind of their places, and whether any has moved.
+    /// Returns the furthest behind of their places, and whether any has moved. Together they are complete only at one
+    /// moment: a listing ends at the seal where it began, and the other tables have moved on since.
     async fn advance_each(
         &mut self,
         connection: &mut Connection,
@@ -53,7 +54,7 @@ impl Tables {
     ) -> Result<(Progress, bool), Error> {
         let (client, began) = (snapshot.client(), Instant::now());
         let mut all = Progress { as_of: Timestamp::NEVER, complete: true, records: 0 };
-        let mut has_moved = false;
+        let (mut has_moved, mut moment) = (false, None);
         for (name, scan) in &mut self.tables {
             let mut place = Place::lock(connection, client, name).await?.ok_or(Error::Format)?;
             if place.can_move_to(snapshot.epoch()) {
@@ -63,7 +64,8 @@ impl Tables {
                 has_moved = true;
             }
             all.as_of = all.as_of.min(client.charter().end_of(place.epoch()));
-            all.complete &= place.is_complete();
+            all.complete &=
+                place.is_complete() && place.epoch() == *moment.get_or_insert(place.epoch());
         }
         Ok((all, has_moved))
     }

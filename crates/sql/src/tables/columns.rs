@@ -170,6 +170,11 @@ impl Columns {
         connection.run(&format!("CREATE TABLE {table} ({columns}, PRIMARY KEY ({KEY}))")).await
     }
 
+    /// Whether the SQL table is still there. Its user may have dropped it, and given the name to a table of its own.
+    pub async fn exist(&self, connection: &mut Connection) -> Result<bool, Error> {
+        Ok(connection.columns_of(&self.sql_name).await?.iter().any(|it| it == KEY))
+    }
+
     /// Adds a column for each field that an amendment has added. No earlier record has that field.
     pub async fn add_fields(
         &mut self,

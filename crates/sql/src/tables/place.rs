@@ -57,11 +57,12 @@ impl Place {
         table: &str,
     ) -> Result<(), Error> {
         connection.run(CREATE).await?;
-        let place = Place::lock(connection, client, table).await?;
-        let mut taken = connection.names().await?;
-        if place.is_some_and(|it| taken.contains(&connection.folded(&it.columns.sql_name))) {
+        if let Some(place) = Place::lock(connection, client, table).await?
+            && place.columns.exist(connection).await?
+        {
             return Ok(());
         }
+        let mut taken = connection.names().await?;
         let others = "SELECT sql_name FROM ledgerline_tables WHERE name <> $1";
         taken.extend(connection.texts(others, &[table]).await?);
         let sql_name = names::of_table(table, &taken);

@@ -120,6 +120,35 @@ async fn every_name_stays_text_and_every_value_is_exact() {
     }
 }
 
+/// In steps of one record, the long table's listing outlasts many seals, which the empty one follows.
+#[tokio::test(flavor = "multi_thread")]
+async fn tables_that_are_mirrored_once_end_at_one_moment() {
+    let timing = Timing { epoch_ms: 250, ..Timing::default() };
+    let cluster = TestCluster::start(&Plan { timing, ..plan(1, AWKWARD) });
+    let databases = [cluster.dir().join("a.db").display().to_string()];
+    let writes = |it: &Transaction| (0..300).for_each(|id| it.put(format!("taken/{id}"), "x"));
+    write(&cluster.client(0).await, patient(), writes).await.unwrap();
+    catch_up(&cluster, &databases, "--table taken --table pg_class --batch 1");
+    let sql = "SELECT COUNT(DISTINCT as_of), SUM(complete), (SELECT COUNT(*) FROM taken) FROM ledgerline_tables";
+    assert_rows(&databases, sql, &["1|2|300"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_takes_the_name_of_a_dropped_one_is_left_alone() {
+    let (cluster, postgres) = (TestCluster::start(&plan(1, AWKWARD)), Postgres::start());
+    let databases = both(&cluster, &postgres);
+    put(&cluster.client(0).await, "taken/1", "x").await;
+    catch_up(&cluster, &databases, "--table taken");
+    let own = "DROP TABLE taken; CREATE TABLE taken (mine TEXT); INSERT INTO taken VALUES ('kept')";
+    assert_rows(&databases, own, &[]);
+    for _ in 0..2 {
+        catch_up(&cluster, &databases, "--table taken");
+        let sql =
+            "SELECT sql_name, complete, id, mine FROM ledgerline_tables, ledgerline_taken, taken";
+        assert_rows(&databases, sql, &["ledgerline_taken|1|1|kept"]);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn what_cannot_be_mirrored_is_refused_and_changes_nothing() {
     let cluster = TestCluster::at_level(&plan(1, AWKWARD), Level::SECOND);
