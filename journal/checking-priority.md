@@ -48,3 +48,17 @@ So "no worse than before" [does not hold](bugs/593-false-ages-with-priority.md) 
   losses and hostile ones at once. In `much_read`, the stalling readers keep priority at the range.
 - A quarter of the random seeds are founded at level 3, with honest and hostile requests. No seed had reached priority's two
   events, so a long sweep would have failed for that. The first 1,500 now refuse 2,600 votes for it, and pass.
+
+## Reads of many records, on real processes
+
+These are `scripts/rivals.py steps` at 20 reads a second, on four cores of a machine with three to four times the work that it had
+cores for. The first two ran at once. Every write was saved, at its full rate. **No run was made on idle cores, and none had a control.**
+
+| round trip | reads saved | the writers' median |
+|---|---|---|
+| 10 ms, for 180 s | all 3,725 | 98 ms |
+| 30 ms, for 180 s | **2,018 of 3,725** | 355 ms |
+| 30 ms, for 60 s | **793 of 1,169** | 306 ms |
+
+So 99.9% is shown at 10 ms, and not at 30, where [an earlier run](priority.md#on-real-processes) saved all. We did not trace it. We
+guess that once a write takes most of 400 ms, a slot no longer has room for a read and a check after it.
