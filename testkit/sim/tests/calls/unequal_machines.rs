@@ -19,12 +19,12 @@ const MEMBERS: u16 = 60;
 /// Six machines that are all like seat 3 save 860 calls a second in this overload. This is three quarters of that.
 const HOLDS: u32 = 645;
 
-fn two_shards(liar: LiarKind, slowness: [u32; 6]) -> Calls {
+fn two_shards(liar: LiarKind, slowness: [u32; 6], seed: u64) -> Calls {
     let (job, level) = (Duration::from_micros(100), Level::THIRD);
     let hardware =
         Hardware { job, slowness, sync: ms(4), charges_for_work: true, ..Hardware::default() };
-    let mut world =
-        World::new(Setup { shards: 2, members: MEMBERS, hardware, level, ..Setup::default() });
+    let setup = Setup { seed, shards: 2, members: MEMBERS, hardware, level, ..Setup::default() };
+    let mut world = World::new(setup);
     world.set_weather(Weather { latency: ms(1), jitter: ms(1), ..Weather::default() });
     (0..2).for_each(|shard| world.lie(replica(shard, 5), liar));
     Calls::new(world)
@@ -42,8 +42,8 @@ fn offer(calls: &mut Calls, per_s: u32) {
 }
 
 /// Offers 1,200 calls a second from 1 s to 12 s, and otherwise 240.
-fn surge(liar: LiarKind, slowness: [u32; 6]) {
-    let mut calls = two_shards(liar, slowness);
+fn surge(liar: LiarKind, slowness: [u32; 6], seed: u64) {
+    let mut calls = two_shards(liar, slowness, seed);
     let (began, mut oldest_seal) = (calls.world.now(), Duration::ZERO);
     for time in 0..18_000 {
         offer(&mut calls, if (1_000..12_000).contains(&time) { 1_200 } else { 240 });
@@ -57,7 +57,8 @@ fn surge(liar: LiarKind, slowness: [u32; 6]) {
     let saved = ended.iter().filter(|it| it.result.is_ok());
     let saved_at = saved.map(|it| (it.called_at + it.took).since(began));
     let saved_per_s = saved_at.filter(|it| (ms(1_000)..ms(12_000)).contains(it)).count() / 11;
-    println!("beside {liar}: {saved_per_s} a second, and seals at most {oldest_seal:?} old");
+    println!("{slowness:?} beside {liar}, seed {seed}:");
+    println!("{saved_per_s} a second, and seals at most {oldest_seal:?} old");
     assert!(!errors(&ended).iter().any(|it| matches!(it, Error::Unknown { .. })));
     assert!(saved_per_s as u32 >= HOLDS * 9 / 10);
     let mut afterwards = ended.iter().filter(|it| it.called_at >= began + ms(17_000));
@@ -67,16 +68,19 @@ fn surge(liar: LiarKind, slowness: [u32; 6]) {
 
 #[test]
 fn clients_keep_to_the_pace_of_a_slow_replica_that_a_silent_liar_leaves_them_to() {
-    surge(LiarKind::Silent, [2, 2, 2, 4, 6, 2]);
-    surge(LiarKind::Silent, [1, 1, 1, 4, 12, 1]);
+    surge(LiarKind::Silent, [2, 2, 2, 4, 6, 2], 0);
+    surge(LiarKind::Silent, [1, 1, 1, 4, 12, 1], 0);
 }
 
-/// All but the age of the seals holds.
+/// All but the age of the seals holds. They are late in about one run of seven, so this tries twenty.
 #[test]
 #[should_panic(expected = "bug 553:")]
 fn so_they_do_if_the_liar_votes_by_spells() {
-    for slowness in [[2, 2, 2, 4, 6, 2], [2, 2, 2, 4, 8, 2], [1, 1, 1, 4, 6, 1]] {
-        surge(LiarKind::Mixed, slowness);
+    let shards = [[2, 2, 2, 4, 6, 2], [2, 2, 2, 4, 8, 2], [1, 1, 1, 4, 6, 1], [1, 1, 1, 4, 12, 1]];
+    for seed in 0..5 {
+        for slowness in shards {
+            surge(LiarKind::Mixed, slowness, seed);
+        }
     }
 }
 
