@@ -3,12 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ledgerline_protocol::Key;
-
-use super::read_write_set::ReadWriteSet;
-use crate::control::Setback;
-use crate::error::Error;
-use crate::link::Commit;
+use ledgerline_protocol::{Key, Write};
 
 type Parties = Arc<BTreeSet<String>>;
 
@@ -48,45 +43,24 @@ impl Audience {
         self.is_mixed || !self.withheld.is_empty()
     }
 
-    /// Takes in a `call` that joins the batch.
-    pub fn join(&mut self, call: &ReadWriteSet, is_first: bool) {
-        let Audience { parties, withheld, .. } = &call.audience;
+    /// Takes in a `call` that joins the batch, and the keys that it `writes`.
+    pub fn join(&mut self, call: &Audience, writes: &BTreeMap<Key, Write>, is_first: bool) {
+        let Audience { parties, withheld, .. } = call;
         if is_first {
             self.parties.clone_from(parties);
         }
         self.is_mixed |= self.parties != *parties;
         self.withheld.extend(withheld.iter().cloned());
-        for key in call.writes.keys() {
+        for key in writes.keys() {
             if self.written_for.entry(key.clone()).or_insert_with(|| parties.clone()) != parties {
                 self.withheld.insert(key.clone());
             }
         }
     }
 
-    /// The `outcome` as one of its calls is given it.
-    pub fn share_of(
-        &self,
-        mut outcome: Result<Commit, Setback>,
-        call: &ReadWriteSet,
-    ) -> Result<Commit, Setback> {
-        match &mut outcome {
-            Ok(Commit { submission, sent, .. })
-            | Err(Setback {
-                error: Error::Unknown { submission: Some(submission), sent: Some(sent), .. },
-                ..
-            }) if submission.is_excerpt() => submission.show(sent, &self.keys_for(call)),
-            _ => {}
-        }
-        outcome
-    }
-
-    /// Excerpts show the keys that the `call` used, but none that was written for other parties.
-    fn keys_for<'a>(&self, call: &'a ReadWriteSet) -> BTreeSet<&'a Key> {
-        let is_its_own = |key: &&Key| {
-            !self.withheld.contains(*key)
-                && self.written_for.get(*key).is_none_or(|it| *it == call.audience.parties)
-        };
-        let read = call.versions().map(|(key, _)| key).chain(call.inherited.keys());
-        read.chain(call.writes.keys()).filter(is_its_own).collect()
+    /// Whether the `call` may be shown a `key` that it used: one that is not withheld, nor written for other parties.
+    pub fn shows(&self, key: &Key, call: &Audience) -> bool {
+        !self.withheld.contains(key)
+            && self.written_for.get(key).is_none_or(|it| *it == call.parties)
     }
 }

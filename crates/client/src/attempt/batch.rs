@@ -99,7 +99,7 @@ impl Batch {
         (self.keys, self.bytes) = (keys, self.bytes + bytes);
         (self.calls, self.room) = (self.calls + 1, self.room.min(room));
         let all = Arc::make_mut(&mut self.rw_set);
-        all.audience.join(call, self.calls == 1);
+        all.audience.join(&call.audience, &call.writes, self.calls == 1);
         all.aside.extend(call.aside.clone());
         all.balances.extend(call.balances.clone());
         all.seen.extend(call.seen.clone());
@@ -201,7 +201,7 @@ impl Seat {
             Stage::Over(outcome) => outcome.clone(),
         };
         match self.batch.get() {
-            Some(all) => all.audience.share_of(outcome, call),
+            Some(all) => call.share_of(outcome, &all.audience),
             None => outcome,
         }
     }

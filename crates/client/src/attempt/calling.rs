@@ -171,7 +171,7 @@ impl Run<'_> {
             Ok(effect)
         } else {
             let outcome = self.save_alone(rw_set).await;
-            rw_set.audience.share_of(outcome, rw_set).map(Effect::Committed)
+            rw_set.share_of(outcome, &rw_set.audience).map(Effect::Committed)
         }
     }
 

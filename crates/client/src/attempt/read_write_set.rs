@@ -10,8 +10,9 @@ use ledgerline_protocol::{
 use super::asked::Asked;
 use super::audience::Audience;
 use super::turns::Pieces;
+use crate::control::Setback;
 use crate::error::Error;
-use crate::link::{RangeRead, total_of};
+use crate::link::{Commit, RangeRead, total_of};
 
 #[derive(Clone, Default)]
 pub(crate) struct ReadWriteSet {
@@ -83,6 +84,28 @@ impl ReadWriteSet {
         let assumed = self.assumed_absent.iter().map(|key| (key, Version::Absent));
         let found = self.presumed.iter().chain(&self.seen);
         found.map(|(key, entry)| (key, entry.version())).chain(assumed)
+    }
+
+    /// The `outcome` of a transaction for `all`, as this call of it is given it.
+    pub fn share_of(
+        &self,
+        mut outcome: Result<Commit, Setback>,
+        all: &Audience,
+    ) -> Result<Commit, Setback> {
+        match &mut outcome {
+            Ok(Commit { submission, sent, .. })
+            | Err(Setback {
+                error: Error::Unknown { submission: Some(submission), sent: Some(sent), .. },
+                ..
+            }) if submission.is_excerpt() => submission.show(sent, &self.keys_shown_by(all)),
+            _ => {}
+        }
+        outcome
+    }
+
+    fn keys_shown_by(&self, all: &Audience) -> BTreeSet<&Key> {
+        let read = self.versions().map(|(key, _)| key).chain(self.inherited.keys());
+        read.chain(self.writes.keys()).filter(|key| all.shows(key, &self.audience)).collect()
     }
 
     pub fn draft(&self) -> Draft {
