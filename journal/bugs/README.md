@@ -510,3 +510,4 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [587. An unknown outcome gave a call the whole of a mixed batch](587-unknown-outcome-shows-the-batch.md)
 - [615. `mirror --once` left its tables at different moments](615-tables-of-two-moments.md)
 - [616. A mirror took its user's table for one that had been dropped](616-name-of-a-dropped-table.md)
+- [571. A read of a cold counter took three readers in turn](571-three-readers-for-a-counter.md)

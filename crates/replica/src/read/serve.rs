@@ -29,7 +29,7 @@ pub(super) struct Read {
     pub full: bool,
     /// See [`ArrivedRead::allowed_under`].
     allowed_under: Option<u32>,
-    /// Whether its row was not in memory when it came.
+    /// Whether its row was not in memory when it came, and no reader has been sent for it since.
     pub has_missed: bool,
     /// How often a reader has been sent for it.
     errands: u8,
@@ -278,7 +278,7 @@ impl Reads {
         {
             charge(cx, &read, 0);
             cx.send_errand(member, Asker::Read(self.fetching.vacant_key()), errand)?;
-            read.errands += 1;
+            (read.errands, read.has_missed) = (read.errands + 1, false);
             self.fetching.insert(read);
             return Ok(());
         }

@@ -111,6 +111,34 @@ fn or_if_the_store_has_been_copied_from_peers_since() {
     });
 }
 
+/// A reader can give no word on a counter, but it leaves the row in the cache.
+#[test]
+fn a_cold_counter_takes_one_reader() {
+    let (mut world, slow) = with_slow_readers();
+    world.release_reports(slow);
+    let accounts = [WRITER, READER].map(|member| world.account(member, slow.shard));
+    let writes = accounts.clone().into_iter().zip([-1, 1].map(Write::Add));
+    let payment = world.build(WRITER, &Draft { writes: writes.collect(), ..Draft::default() });
+    assert!(matches!(world.commit(&payment), Done::Committed { .. }));
+    world.run_for(Duration::from_secs(30));
+    world.restart(slow);
+    world.run_until(|world| world.health(slow).ready);
+
+    world.hold_reports(slow);
+    ask_for(&mut world, READER, slow, 1, accounts[1].as_str());
+    world.run_until(|world| world.held_reports(slow) > 0);
+    world.release_reports(slow);
+    world.hold_reports(slow);
+    world.run_for(ms(50));
+    let replies = Vec::from_iter(world.inbox(raw(READER)).iter().filter_map(Packet::reply));
+    let [Reply::Answer { answer: Some(Answer::Entry(entry)), .. }] = replies[..] else {
+        panic!("{replies:?}");
+    };
+    assert!(matches!(entry, Entry::Counter { .. }), "{entry:?}");
+    world.release_reports(slow);
+    world.settle();
+}
+
 #[test]
 fn one_members_cold_reads_take_few_readers_and_only_so_many_may_wait() {
     let (mut world, slow) = with_slow_readers();
