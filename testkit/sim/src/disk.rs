@@ -40,6 +40,8 @@ pub struct Hardware {
     pub spare: Option<Spare>,
     /// Whether half of all processes find their keys by digests of 8 bits. That is too slow for very many keys.
     pub has_collisions: bool,
+    /// Whether a whole tick runs between a message's screening and its own, as it can on a server with threads.
+    pub screens_ahead: bool,
     /// What the stopwatch says that each message, vote and check takes.
     pub job: Duration,
     /// Whether simulated time passes for that, and for each vote and ack that is heard. A tick then sends nothing
@@ -61,6 +63,7 @@ impl Default for Hardware {
             reading: Duration::ZERO,
             spare: None,
             has_collisions: false,
+            screens_ahead: false,
             job: Duration::ZERO,
             charges_for_work: false,
             slowness: [1; REPLICAS],

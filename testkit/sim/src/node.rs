@@ -73,6 +73,8 @@ pub struct Process {
     /// The time that the replica was last told, which must not go back.
     pub told: Timestamp,
     inbox: Vec<(Address, Message)>,
+    /// What has been [screened ahead](Hardware::screens_ahead), and waits for the next tick.
+    screened: Inbox,
     /// Whose replicas its transport lets in. As in the server, that changes only between ticks.
     pub seats: Arc<Charter>,
     /// The tick that is waiting for its log to be synced.
@@ -81,6 +83,12 @@ pub struct Process {
     idle_ticks: u32,
     /// How often its stopwatch has been read, which is once for each job and a few times for each tick.
     readings: Arc<AtomicU32>,
+}
+
+impl Process {
+    fn has_messages(&self) -> bool {
+        !(self.inbox.is_empty() && self.screened.is_empty())
+    }
 }
 
 pub struct Node {
@@ -180,7 +188,7 @@ impl Node {
         }
         self.revival_mark.into_iter().for_each(|mark| recovery.revive(mark));
         let told = self.clock.read(now);
-        let (paused, inbox, syncing, idle_ticks) = Default::default();
+        let (paused, inbox, screened, syncing, idle_ticks) = Default::default();
         let replica = recovery.start(told);
         let seats = replica.seats().clone();
         self.process = Some(Process {
@@ -191,6 +199,7 @@ impl Node {
             paused,
             told,
             inbox,
+            screened,
             syncing,
             planes: Planes::new(seed),
             idle_ticks,
@@ -260,7 +269,7 @@ impl Node {
         let process = self.process.as_mut().expect("only a running node wakes");
         process.told = process.told.max(self.clock.read(now));
         self.store.pass_time(now, hardware);
-        process.idle_ticks = if process.inbox.is_empty() { process.idle_ticks + 1 } else { 0 };
+        process.idle_ticks = if process.has_messages() { 0 } else { process.idle_ticks + 1 };
         assert!(process.idle_ticks < SPINNING_TICKS, "{} is spinning", self.id);
         // As a server does or does not, by how busy it is.
         let spare = [Spare::ForAllReads, Spare::Nothing, Spare::ForAllReads, Spare::ForLongReads];
@@ -280,6 +289,9 @@ impl Node {
             // Only now, so that one batch is screened under a charter that the replica has left behind.
             if process.screen.charter().version() != process.replica.charter().version() {
                 process.screen = process.replica.screen();
+            }
+            if hardware.screens_ahead {
+                std::mem::swap(&mut inbox, &mut process.screened);
             }
         }
         process.replica.receive_all(&mut inbox);
@@ -329,7 +341,7 @@ impl Node {
         if self.clock.when(wanted) > now {
             process.idle_ticks = 0;
         }
-        self.wake = match (process.paused, process.inbox.is_empty() && process.syncing.is_none()) {
+        self.wake = match (process.paused, !process.has_messages() && process.syncing.is_none()) {
             (true, _) => Timestamp::NEVER,
             (false, true) => {
                 self.clock.when(wanted.min(lying)).min(process.planes.next_due()).max(now + TICK)

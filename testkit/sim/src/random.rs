@@ -34,6 +34,7 @@ use faults::Fault;
 pub use growth::{FIRST_GROWING_SEED, FIRST_SPLITTING_SEED};
 use operations::Operation;
 pub use paths::Coverage;
+pub use plan::SEEDS_OF_A_LEVEL;
 use plan::{Plan, Traitor};
 pub use sweep::{Failure, Sweep, sweep};
 pub use trade::FIRST_TRADING_SEED;

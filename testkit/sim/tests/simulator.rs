@@ -59,6 +59,19 @@ fn a_slice_of_seeds_with_itemised_parts_passes() {
     }
 }
 
+#[test]
+fn a_slice_of_seeds_at_the_later_levels_passes() {
+    let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let (second, third) = (random::SEEDS_OF_A_LEVEL, 2 * random::SEEDS_OF_A_LEVEL);
+    let others = (1..8).map(|range| (range * random::FIRST_TRADING_SEED + third, 25));
+    for (first, seeds) in [(second, 100), (third, 400)].into_iter().chain(others) {
+        let sweep = random::sweep(first..first + seeds, cores, 1, |_| {});
+        if let Some(failure) = sweep.failures.first() {
+            panic!("{failure}");
+        }
+    }
+}
+
 /// Four replicas work, epochs are short, and each spills all that it may.
 #[test]
 fn four_decide_although_the_one_that_knows_the_outcome_spills_it() {

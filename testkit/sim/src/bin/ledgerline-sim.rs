@@ -23,6 +23,7 @@ struct Options {
     /// The first seed. From 1000000000000 on, each has a liar and an outage together. From
     /// 500000000000 and from 1500000000000, bills race against credit limits. From 2000000000000 on, each adds shards, and from 3000000000000 on splits them.
     /// From 4000000000000 these ranges repeat at level 3, with itemised parts.
+    /// Add 100000000000 to one of the first eight for level 2, or 200000000000 for level 3.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// Print every message and fault.

@@ -67,7 +67,7 @@ impl Run {
             .collect();
         for _ in 0..self.dice.weighted(&[(7, 1), (3, 2)]) {
             let mut terms = self.world.next_terms(soon);
-            if self.has_mixed_builds() && terms.level.is_first() && self.dice.chance(0.8) {
+            if self.has_mixed_builds() && terms.level < Level::TRIAL && self.dice.chance(0.8) {
                 terms.level = Level::TRIAL;
             } else {
                 seats.iter().for_each(|seat| World::replace_in(&mut terms, *seat));

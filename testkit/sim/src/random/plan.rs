@@ -10,7 +10,7 @@ use super::charters::may_mix_builds;
 use super::faults::Fault;
 use super::growth::{FIRST_GROWING_SEED, FIRST_SPLITTING_SEED};
 use super::paths::Path;
-use super::trade::trades;
+use super::trade::{FIRST_TRADING_SEED, trades};
 use crate::dice::Dice;
 use crate::ward::ward_tables;
 use crate::{Hardware, Setup, Weather, ms, replica, trade_tables};
@@ -18,6 +18,9 @@ use crate::{Hardware, Setup, Weather, ms, replica, trade_tables};
 /// One seed in so many has a liar and an outage together, and so has every seed from this one to the first that grows.
 const OUTAGE_ONE_IN: u64 = 5;
 pub const OUTAGES_FROM: u64 = 1_000_000_000_000;
+
+/// In each range, so many seeds have a mixture of levels, as many have level 2, and the rest have level 3.
+pub const SEEDS_OF_A_LEVEL: u64 = 100_000_000_000;
 
 /// A shard's one lasting fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,9 +149,19 @@ impl Plan {
     }
 }
 
-/// About a quarter of the runs are founded at level 3. Those that may mix builds have the level raised instead.
+/// The level that a seed's place in its range asks for, if any.
+fn chosen_level(seed: u64) -> Option<Level> {
+    match seed % FIRST_TRADING_SEED / SEEDS_OF_A_LEVEL {
+        0 => None,
+        1 => Some(Level::SECOND),
+        _ => Some(Level::THIRD),
+    }
+}
+
+/// About a quarter of the other runs are founded at level 3. Those that may mix builds have the level raised instead.
 fn first_level(seed: u64) -> Level {
-    if seed % 11 >= 8 && !may_mix_builds(seed) { Level::THIRD } else { Level::FIRST }
+    let is_third = seed % 11 >= 8 && !may_mix_builds(seed);
+    chosen_level(seed).unwrap_or(if is_third { Level::THIRD } else { Level::FIRST })
 }
 
 fn timing(dice: &mut Dice, is_long: bool) -> Timing {
@@ -181,6 +194,7 @@ fn hardware(dice: &mut Dice, seed: u64) -> Hardware {
         reading: ms([0, 1, 10][(seed % 3) as usize]),
         spare: None,
         has_collisions: true,
+        screens_ahead: chosen_level(seed).is_some() && seed % 17 < 9,
     }
 }
 
