@@ -95,6 +95,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [A plan for the compact core](compact-core-plan.md)
 - [The way into the compact core](compact-requests.md)
 - [The table and the counting of a compact core](compact-table.md). *Gone:* boxed words, and warming the stages' queues
+- [An independent check of the compact core](check-of-the-core.md)
 - [Late messages must not cause more messages](late-messages.md)
 - [Where the fleet's time goes](the-fleets-time.md): the phases of a call, and each machine's time, beside the limit
 - [Queueing over quota](queueing.md), which eases a collapse but does not end it

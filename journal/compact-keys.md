@@ -69,7 +69,7 @@ from the output. Both sides saved 99.9%, with a p50 of 91, 78 and 76 ms before, 
 - **Against the old table.** We compared the fingerprints of 2,600 seeds, 600 of them with bills, before the survey and after
   it, the slots and the descriptors. They cover the time and signature of every message. All seeds passed, and 2,598 were
   the same. In seeds 1011 and 500000000369 the first difference is that a report comes 0.2 ms later, and the same answer 4 ms.
-  We think that other rows were cached, but did not trace that.
+  [A later check](check-of-the-core.md) traced both.
 - **Against the exact rules.** Every simulated replica asks them wherever a survey says yes, and panics if they differ.
   Under a seed, half of all processes find their keys by 8 bits of the digest. Scripts do not, since one has too many keys.
 - **Planted bugs.** Eight are new, and each was caught by its script or within 80 seeds.

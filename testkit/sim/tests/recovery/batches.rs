@@ -192,3 +192,44 @@ fn four_decide_although_the_one_that_knows_the_verdict_has_spilled_it() {
     assert!(world.run_within(ms(2_000), |world| are_settled(world, &[a])));
     world.settle();
 }
+
+/// The first one's alarm is the earlier, so the second's is still in the queue when both are spilled.
+#[test]
+fn an_entry_that_has_its_verdict_is_not_brought_back_for_its_alarm() {
+    let (mut world, [l, r, a, b, c, _]) = (spilling(), cast());
+    world.corrupt(l);
+    world.set_weather(Weather { latency: ms(100), ..Default::default() });
+    world.run_for(ms(2_000));
+    let [waiting, decided] = [KEY, "rec/r0/g/y"].map(|key| world.put(AUTHOR, key, "saved"));
+    hush(&mut world);
+    world.drop_if(|packet| packet.is_between_replicas() && packet.request().is_some());
+    [&waiting, &decided].into_iter().for_each(|it| world.prepare(it, [r, a, c]));
+    let (waiting, decided) = (&waiting.header, &decided.header);
+    world.run_until(|world| [r, a, c].iter().all(|it| world.vote(*it, decided).is_some()));
+    world.show_votes(l, decided, 0, [r, a, c]);
+    world.run_until(|world| [r, a, c].iter().all(|it| world.acks_of(*it, decided) == [0]));
+    let quorum = Show::Verdict(world.acks_in(decided, SHARD, 0));
+    drop_peer(&mut world, |peer| matches!(peer, Peer::Fetch { .. }));
+    world.drop_if(move |it| {
+        it.is_to(b) && !it.is_from(l) && matches!(it.peer(), Some(Peer::Show { .. }))
+    });
+    world.run_for(ms(3_000));
+
+    // So that all three come before the next epoch closes.
+    let closed = world.health(b).closed;
+    world.run_until(|world| world.health(b).closed > closed);
+    for header in [waiting, decided] {
+        world.run_for(ms(10));
+        world.show_votes(l, header, 0, [b]);
+    }
+    world.run_for(ms(10));
+    world.send(l, b, Peer::Show { stamp: decided.stamp(), quorum });
+    world.run_until(|world| world.acks_of(b, decided) == [0]);
+    assert!(world.run_within(ms(500), |world| world.health(b).transactions == 0));
+    let before = world.count(b, Event::Restored);
+    assert!(world.votes_of(b, waiting).is_empty());
+    assert!(world.run_within(ms(1_500), |world| world.votes_of(b, waiting) == [2]));
+    world.run_for(ms(1_500));
+    assert_eq!(world.count(b, Event::Restored) - before, 1);
+    world.settle();
+}

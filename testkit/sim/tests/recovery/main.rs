@@ -29,6 +29,7 @@ mod lookups;
 mod lost_disks;
 mod old_rows;
 mod outages_elsewhere;
+mod overtaken;
 mod pages;
 mod quorums;
 mod rejoining;
