@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::caller::Caller;
+use crate::discretion::parts_for_caller;
 use crate::extract::{at_most, single};
 use crate::forms::{self, Base64, Contents, Scanned, Whole};
-use crate::guard::parts_for_caller;
 use crate::paging::key_in;
 use crate::proofs::Committed;
 use crate::reads::scanned;

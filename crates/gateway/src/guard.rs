@@ -11,14 +11,13 @@ use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
-use ledgerline_client::{Disclosure, Error, Explanation, Outage, on_behalf_of};
-use ledgerline_protocol::PartsKey;
+use ledgerline_client::{Error, Explanation, Outage, on_behalf_of};
 
 use crate::access_log::{self, Event, Visit};
 use crate::caller::Caller;
 use crate::connections::Peer;
+use crate::discretion::PARTS_KEY;
 use crate::extract::BodyRoom;
-use crate::forms::Base64;
 use crate::pool::{Share, Subject};
 use crate::shared::{Shared, State, UNIT_BYTES};
 use crate::{Problem, ProblemType, Scope};
@@ -26,9 +25,6 @@ use crate::{Problem, ProblemType, Scope};
 tokio::task_local! {
     /// In a detached handler: it is alive for as long as someone waits for the answer.
     static CALLER: Weak<()>;
-
-    /// In the handler of a read or a write: it is there if the caller may not read.
-    static PARTS_KEY: Option<Arc<PartsKey>>;
 }
 
 /// Every answer has one, which is also in the access log. The gateway draws it, so that no caller can pass for another.
@@ -146,18 +142,6 @@ pub fn expect_caller() -> Result<(), Error> {
         return Err(Outage::Stopped.into());
     }
     Ok(())
-}
-
-/// Whether the answer may hold anything stored, beyond what the request itself has done.
-pub fn caller_may_read() -> bool {
-    PARTS_KEY.try_with(Option::is_none).unwrap_or(false)
-}
-
-/// Parts quote what the rules consulted, and have the other writes of their batch. They are also the
-/// member's only copy, so a caller that may not read is given them encrypted.
-pub(crate) fn parts_for_caller(parts: &Disclosure) -> Base64 {
-    let key = PARTS_KEY.try_with(Option::clone).ok().flatten();
-    key.map_or_else(|| Base64::of(parts), |key| Base64(key.encrypt(parts)))
 }
 
 /// Refuses a large answer while too many others are waiting to be taken. Only a read's can be

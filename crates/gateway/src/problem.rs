@@ -8,8 +8,8 @@ use ledgerline_client::{Culprit, Error, Explanation, Key, Outage, Refusal};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::discretion::caller_may_read;
 use crate::forms::Base64;
-use crate::guard::caller_may_read;
 use crate::note_transaction;
 
 pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
