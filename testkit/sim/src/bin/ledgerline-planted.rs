@@ -21,6 +21,9 @@ const SOURCES: [&str; 7] =
 /// with other features than the tests', and so a second build of everything.
 const SIMULATOR_TEST: &str = "simulator";
 
+/// The module that runs other modules' tests once more, under the same names.
+const REPEATS: &str = "at_level_3::";
+
 /// Of the first line of a violation, so many characters are shown.
 const VIOLATION_CHARACTERS: usize = 110;
 
@@ -198,7 +201,7 @@ impl Scratch {
     /// The words that the test fails with, if it does.
     fn run_test(&self, binary: &str, test: &str) -> Result<Option<String>> {
         self.build(binary)?;
-        let only_it = ["--", test, "--skip", &format!("{test}_")];
+        let only_it = ["--", test, "--skip", &format!("{test}_"), "--skip", REPEATS];
         let output = self.cargo("test", binary).args(only_it).output()?;
         failure_in(&String::from_utf8_lossy(&output.stdout)).with_context(|| format!("`{test}`"))
     }
