@@ -28,8 +28,8 @@ pub(crate) const fn whole_room_bytes(members: usize) -> usize {
     MOST_SHARED_ROOM_BYTES + members * OWN_ROOM_BYTES
 }
 
-/// What a part took a live replica's voting thread on average, under attack, when that was last measured.
-const PART_US: usize = 46;
+/// What a part takes a live replica's voting thread on average, under attack and past its limit.
+const PART_US: usize = 31;
 
 /// What a crowd of 102 can leave there, however much it has committed.
 pub(crate) const UNDECIDED_AT_A_REPLICA: usize = {
@@ -41,8 +41,8 @@ pub(crate) const UNDECIDED_AT_A_REPLICA: usize = {
     let in_another_shard =
         most_in_pool(Sizes::foreign(shards), crowd, commits) * honest / (OVERLAP - 1);
     let for_one_shard = honest * at_a_replica + (shards - 1) * in_another_shard;
-    // A seal of 4.5 s, and a write within 2 s, both leave only 1.5 s for these. So at worst both are 1.5 s late.
-    assert!(at_a_replica <= 7_622 && for_one_shard * PART_US <= 3_000_000);
+    // A seal of 4.5 s, and a write within 2 s, both leave only 1.5 s for these. So at worst both are 0.5 s late.
+    assert!(at_a_replica <= 7_622 && for_one_shard * PART_US <= 2_020_000);
     assert!(whole_room_bytes(crowd) <= 1_608 << 20);
     assert!(LEAST_SHARED_ROOM_BYTES + crowd * OWN_ROOM_BYTES <= 888 << 20);
     // A waiting part is not undecided, since no one has to vote on it. Junk that waits leaves the room to what commits.
