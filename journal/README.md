@@ -92,6 +92,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Two shards on machines of their own](two-shards.md)
 - [Shard verdicts on 96 machines](ninety-six-machines.md)
 - [Two shards, with the planes](two-shards-with-planes.md)
+- [Two shards, with the smaller core](two-shards-with-the-core.md)
 - [A plan for the compact core](compact-core-plan.md)
 - [The way into the compact core](compact-requests.md)
 - [The table and the counting of a compact core](compact-table.md). *Gone:* boxed words, and warming the stages' queues
