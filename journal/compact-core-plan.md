@@ -1,6 +1,7 @@
 # A plan for the compact core
 
-[The voter's account](voter.md) says what this would replace. None of it is built.
+[The voter's account](voter.md) says what this would replace. [Keys](compact-keys.md), [requests](compact-requests.md) and
+[the table](compact-table.md) say which steps were then built, what each gained, and why the others were not.
 
 Paths are under crates/replica/src. Nothing here changes what is stored or sent, so no level is involved.
 
