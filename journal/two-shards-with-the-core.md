@@ -62,3 +62,24 @@ call until after the last. So these runs price a silent liar that keeps asking f
 
 **A wrong guess.** Two runs went bad at about 45 s, and we suspected the stores' first merges. In the run that held, merges took up to 3 cores over all
 replicas at that time, and the p99 stayed near 110 ms.
+
+## On one machine
+
+This compares 14efdf45 with f251614c. They ran by turns on one VM of 32 cores, for 20 s each, under attack. Every audit was clean. The first run of the
+older build waited 1% of its time for its host, and the others a quarter of that or less. The difference holds the smaller core, batches across
+hospitals, priority, the longer ticks and the packed history together. Each has its own figures in its own entry.
+
+| shards, and offered | build | saved, % | p50, ms | p99, ms | voter, µs | CPU, ms | KB written | held |
+|---|---|---|---|---|---|---|---|---|
+| 1, 12,000 | before | 99.89, 99.97, 99.97 | 75 to 119 | 405, 170, 190 | 48, 42, 45 | 2.0 to 2.1 | 33 to 36 | 2 of 3 |
+| | after | all but one call | 53 to 56 | 108, 193, 94 | 28, 29, 26 | 1.8 | 30 to 31 | 3 of 3 |
+| 1, 16,000 | before | 91.2, 89.1, 90.9 | 375 to 390 | never | 49, 48, 50 | 1.9 | 39 to 40 | 0 of 3 |
+| | after | 99.99 in each | 89 to 115 | 794, 396, 299 | 32, 36, 30 | 1.7 | 34 to 38 | 0 of 3 |
+| 16, 7,000 | before | 99.99 or more | 74 to 76 | 172, 173, 173 | 137 | 3.8 to 3.9 | 38 to 39 | 3 of 3 |
+| | after | 99.98 or more | **92 to 97** | **195, 200, 204** | 115 to 119 | 3.6 to 3.7 | 35 to 37 | 3 of 3 |
+| 16, 9,000 | before | 99.89 to 99.90 | 112 to 131 | 425, 334, 289 | 114 to 117 | 3.3 to 3.4 | 37 to 40 | 0 of 3 |
+| | after | 99.98 to 99.99 | 119 to 126 | 279, 278, 281 | 105 to 108 | 3.2 to 3.3 | 34 to 35 | 0 of 3 |
+
+The voter gains more live, about 40%, than the three replays' 10, 10 and 6% add up to. Fewer second attempts and fewer reads may be the rest, and we did not
+price them apart. **Sixteen shards at 7,000 got slower by 20 ms at the median.** [The longer ticks](the-wires-account.md) are the likely cause. With sixteen
+shards a replica has one thread, so its *voter* is nearly all its work.
