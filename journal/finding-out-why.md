@@ -57,3 +57,8 @@ together, so we do not know each one's share:
 
 A gather of 250 writes of 1 MiB was shed because a crowd meant more calls than the 256 that have room. It now means over 32.
 A call in a crowd that ends throttled, late or timed out queues again, but only four times, since it may be its own fault.
+
+**That was not enough on a busy machine.** The test failed in two whole runs of the suite out of two, and in 5 of 6 copies that shared their cores with busy loops. A call
+queued again only if another had been served during its own turn. But a slow shard's calls are shed at once, so none had. With that mended, 2 of 6 still failed, and
+a trace showed two more ways. A call that moved to a stuck shard's line was no longer one of a crowd. And three seconds with no large write saved ended them all, though
+the shard answered. Now one of a crowd gives up as the line does, when no call has been served for a timeout. The test is unchanged.

@@ -90,11 +90,15 @@ impl Admission {
             squeezes += u32::from(is_squeezed);
             let is_unsaved = matches!(error, Some(Error::Conflict | Error::Unavailable(_)));
             turn = match (state.turn, &siding) {
-                (Some(turn), _) if (is_shed || is_squeezed) && turn.may_queue_again() => {
+                (Some(turn), _)
+                    if (is_shed || is_squeezed && siding.is_none())
+                        && turn.outlasts_a_lull().await
+                        || is_squeezed && turn.may_queue_again() =>
+                {
                     turn.queue_again().await?
                 }
                 (None, Some(siding)) if is_shed || is_unsaved && state.is_turned_back => {
-                    siding.turn_unless_stuck().await?
+                    siding.turn_unless_stuck().await?.after(true)
                 }
                 (Some(turn), _) if !is_unsaved && !matches!(error, Some(Error::Unknown { .. })) => {
                     turn.served();
@@ -122,9 +126,11 @@ impl Admission {
 impl State {
     fn move_to(&mut self, siding: Pace) {
         if self.siding.is_none() {
+            let was_in_crowd = self.turn.as_ref().is_some_and(Turn::is_in_crowd);
             // The main line is moving, so those in it are to wait on.
             self.turn.take().into_iter().for_each(Turn::served);
-            self.turn = unconstrained(siding.turn(1)).now_or_never();
+            self.turn =
+                unconstrained(siding.turn(1)).now_or_never().map(|it| it.after(was_in_crowd));
             self.siding = Some(siding);
         }
     }

@@ -5,11 +5,12 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::control::Window;
 use crate::error::{Error, Outage};
@@ -18,6 +19,9 @@ use crate::time::TIMEOUT;
 
 /// Calls are a crowd once they take more than this share of the least window.
 const CROWD_ONE_IN: u32 = 8;
+
+/// How long a call that was shed keeps its turn, if no other has been served meanwhile. It would else be shed again at once.
+const PAUSE: Duration = Duration::from_millis(250);
 
 /// Gives turns in the order in which they are asked for, and as many at once as a [`Window`] has room for.
 #[derive(Clone)]
@@ -88,17 +92,38 @@ impl Turn {
     /// Whether its call, if it was shed, is to wait for a new turn. That is for one of a crowd,
     /// while others are being served. Any other call keeps to its timeout.
     pub fn may_queue_again(&self) -> bool {
-        let is_in_crowd = self.began_in_crowd || self.pace.is_crowded();
-        is_in_crowd && self.pace.state.lock().served_at > self.began
+        self.is_in_crowd() && self.pace.state.lock().served_at > self.began
+    }
+
+    /// Likewise, where the shard is known to answer. While it is slow, a call can be shed, or run out of time, before any
+    /// other is served. So one of a crowd gives up only as the line does: when none is served for a timeout.
+    pub async fn outlasts_a_lull(&self) -> bool {
+        let is_moving = || self.pace.state.lock().served_at.elapsed() < TIMEOUT;
+        if self.may_queue_again() {
+            return true;
+        }
+        let may_wait = self.is_in_crowd() && is_moving();
+        if may_wait {
+            sleep(PAUSE).await;
+        }
+        may_wait
+    }
+
+    pub(super) fn is_in_crowd(&self) -> bool {
+        self.began_in_crowd || self.pace.is_crowded()
+    }
+
+    /// For a call that comes from another line, in which it `was_in_crowd` or not.
+    pub(super) fn after(mut self, was_in_crowd: bool) -> Turn {
+        self.began_in_crowd |= was_in_crowd;
+        self
     }
 
     /// Ends it, and waits for another. The call is still one of a crowd when only the last of that are left.
     pub async fn queue_again(self) -> Result<Turn, Error> {
         let pace = self.pace.clone();
         drop(self);
-        let mut turn = pace.turn_unless_stuck().await?;
-        turn.began_in_crowd = true;
-        Ok(turn)
+        Ok(pace.turn_unless_stuck().await?.after(true))
     }
 
     /// Ends it, and tells those who wait that the ledger answers.
@@ -142,7 +167,7 @@ mod tests {
     async fn a_call_that_is_shed_is_given_more_time_only_in_a_crowd() {
         let pace = Pace::new(2);
         let shed = pace.turn(1).await;
-        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        sleep(Duration::from_millis(1)).await;
         pace.turn(1).await.served();
         assert!(!shed.may_queue_again());
         let _last = pace.turn(1).await;
@@ -150,11 +175,25 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn one_of_a_crowd_that_is_shed_at_once_waits_until_the_line_has_stood_still() {
+        let pace = Pace::new(256);
+        assert!(!pace.turn(1).await.outlasts_a_lull().await, "it is alone");
+        let turns = join_all((0..250).map(|_| pace.turn(1))).await;
+        let served = |ago| pace.state.lock().served_at = turns[0].began - ago;
+        served(Duration::ZERO);
+        assert!(!turns[0].may_queue_again() && turns[0].outlasts_a_lull().await);
+        let moved = Pace::new(256).turn(1).await.after(turns[0].is_in_crowd());
+        assert!(moved.outlasts_a_lull().await, "it is alone only in its new line");
+        served(TIMEOUT);
+        assert!(!turns[0].outlasts_a_lull().await);
+    }
+
+    #[tokio::test]
     async fn calls_that_all_had_room_can_be_a_crowd() {
         let pace = Pace::new(256);
         let mut turns = join_all((0..250).map(|_| pace.turn(1))).await;
         let shed = turns.pop().unwrap();
-        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        sleep(Duration::from_millis(1)).await;
         turns.into_iter().for_each(Turn::served);
         assert!(shed.may_queue_again());
     }
@@ -164,7 +203,7 @@ mod tests {
         let pace = Pace::new(2);
         let shed = pace.turn(2).await.queue_again().await.unwrap();
         assert!(!shed.may_queue_again());
-        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        sleep(Duration::from_millis(1)).await;
         pace.turn(1).await.served();
         assert!(shed.may_queue_again());
     }
