@@ -201,6 +201,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [592. A request for priority kept the memory of the keys that it was refused](592-memory-of-refused-keys.md)
 - [593. Hostile writers with false ages gain by a reader's priority](593-false-ages-with-priority.md) (**open**)
 - [594. Slots cost a slow write in many shards several attempts](594-slow-writes-and-slots.md) (**open**)
+- [630. A gather of large calls can fail on a starved machine](630-large-gathers-on-a-starved-machine.md) (**open**)
 - [169. A member on a narrow link could not save a large value, or many at once](169-narrow-uplink.md) (**open**)
 - [170. A member on a narrow link could not read a large value](170-narrow-downlink.md) (**open**)
 - [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md)

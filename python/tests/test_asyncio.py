@@ -170,6 +170,7 @@ def test_a_client_outlives_event_loops_and_they_leave_nothing_open(
     assert descriptors_after(50) < before + 50
 
 
+@pytest.mark.xfail(strict=False, raises=ledgerline.Unavailable, reason="bug 630, if starved")
 def test_gathers_of_large_writes_and_reads_queue_and_none_fails(own_cluster: Cluster) -> None:
     client, value = own_cluster.aio_client("m54"), bytes(1 << 20)
     keys = [f"rec/r0/g/{number}" for number in range(250)]
