@@ -121,7 +121,17 @@ pub struct DataFolder {
     owners: Vec<Owner>,
     /// As it was when the folder was opened.
     pub(crate) level: Level,
-    _lock: Option<File>,
+    _lock: Option<Lock>,
+}
+
+/// A locked file. Closing it would not free the lock while a child that another thread is starting still has a copy.
+#[derive(Debug)]
+struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
 }
 
 impl DataFolder {
@@ -135,7 +145,7 @@ impl DataFolder {
         // That it is another's is the better complaint, even if that one is running in it.
         DataFolder::check(path, owner)?;
         locked.map_err(|error| cannot_lock(path, error))?;
-        let mut folder = DataFolder { _lock: Some(lock), ..DataFolder::open(path)? };
+        let mut folder = DataFolder { _lock: Some(Lock(lock)), ..DataFolder::open(path)? };
         if folder.owner().is_ok() || !folder.holds_data() {
             folder.claim(owner)?;
         }
@@ -205,7 +215,7 @@ impl DataFolder {
         let lock =
             File::open(&self.path).map_err(|it| FolderError::Unusable(self.path.clone(), it))?;
         lock.try_lock().map_err(|error| cannot_lock(&self.path, error))?;
-        Ok(DataFolder { _lock: Some(lock), ..self })
+        Ok(DataFolder { _lock: Some(Lock(lock)), ..self })
     }
 
     /// Takes a folder for reading, although a replica may be running in it.
