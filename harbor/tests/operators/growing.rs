@@ -29,7 +29,7 @@ indexes = { by_ward = "{ward}" }
 "#;
 
 fn start() -> TestCluster {
-    let mut plan = harbor_plan(1, 8).with_liars(|_| "mixed".into());
+    let mut plan = harbor_plan(1, 8).with_liars(|_| "restless".into());
     plan.tables.extend(TableTerms::from_toml(STAYS).unwrap());
     TestCluster::start(&plan)
 }
@@ -170,7 +170,7 @@ async fn grow_under_load(region: &str) {
     })
     .await;
     cluster
-        .grow(chain.clone(), Some(LiarSeat { replica: replica(1, 0), kind: "mixed".into() }))
+        .grow(chain.clone(), Some(LiarSeat { replica: replica(1, 0), kind: "restless".into() }))
         .unwrap();
     patiently(|| client.snapshot()).await.unwrap();
     until_in_force(&chain).await;

@@ -45,6 +45,9 @@ pub(crate) enum Count {
     Scans,
     /// What the hostile clients' threads took of the generators' time.
     HostileCpuUs,
+    /// The liars' answers about their health, and those of them that said they were serving.
+    LiarAnswers,
+    LiarServing,
 }
 
 /// What was used and counted since the last [`Monitor::take`].
@@ -118,8 +121,12 @@ struct Meter {
 impl Meter {
     fn observe(&mut self, process: u32, count: Count, value: u64) {
         let last = self.last.insert((process, count.clone()), value).unwrap_or(0);
+        self.add(count, value.checked_sub(last).unwrap_or(value));
+    }
+
+    fn add(&mut self, count: Count, more: u64) {
         let total = self.totals.counts.entry(count).or_default();
-        *total = total.saturating_add(value.checked_sub(last).unwrap_or(value));
+        *total = total.saturating_add(more);
     }
 }
 
@@ -213,6 +220,8 @@ impl<'a> Monitor<'a> {
         let mut meter = self.meter.borrow_mut();
         meter.observe(process, Count::Verifications, health.verifications);
         if self.rig.is_liar(replica) {
+            meter.add(Count::LiarAnswers, 1);
+            meter.add(Count::LiarServing, (health.phase == Phase::Serving).into());
             return None;
         }
         for (name, count) in health.events {

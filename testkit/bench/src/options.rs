@@ -112,7 +112,7 @@ pub struct Options {
     pub region_round_trip_ms: Option<u16>,
 
     /// One lying replica in each shard: none, silent, slow, abort, equivocate, stale, forge,
-    /// bad-signatures, bad-macs, root-per-vote, out-of-step, mixed, no-queue or endless-queue.
+    /// bad-signatures, bad-macs, root-per-vote, out-of-step, restless, mixed, no-queue or endless-queue.
     #[arg(long, default_value = "none", value_name = "KIND")]
     pub liars: Liars,
 

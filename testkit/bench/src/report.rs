@@ -36,6 +36,8 @@ pub struct Report {
     pub seconds: f64,
     pub liars: usize,
     pub liars_caught: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub liars_serving_share: Option<f64>,
     pub hostile_members: usize,
     pub hostile_transactions: u64,
     pub hostile_held_share: f64,
@@ -191,6 +193,9 @@ impl Report {
             seconds: setting.duration_us as f64 / 1e6,
             liars: setting.liars.len(),
             liars_caught: findings.caught.intersection(&setting.liars).count(),
+            liars_serving_share: totals
+                .of(&Count::LiarAnswers)
+                .map(|answers| ratio(timed(Count::LiarServing), answers)),
             hostile_members: hostile.len(),
             hostile_transactions: sent,
             hostile_held_share: ratio(held as f64, sent as f64),

@@ -21,7 +21,7 @@ use crate::record::{Outage, Recovery, Span, Stop, now};
 
 #[rustfmt::skip]
 pub const LIES: [&str; 11] = [
-    "silent", "slow", "abort", "equivocate", "stale", "forge", "bad-signatures", "root-per-vote", "mixed",
+    "silent", "slow", "abort", "equivocate", "stale", "forge", "bad-signatures", "root-per-vote", "restless",
     "bad-macs", "out-of-step",
 ];
 

@@ -35,7 +35,7 @@ fn new_key(number: u8) -> SecretKey {
 /// The liars are `s0-0` and `s1-1`. Members from `m12` on run no replica.
 fn lying_cluster() -> TestCluster {
     TestCluster::start(
-        &Plan::new(2, 14).with_liars(|it| ["forge", "mixed"][usize::from(it.0)].into()),
+        &Plan::new(2, 14).with_liars(|it| ["forge", "restless"][usize::from(it.0)].into()),
     )
 }
 

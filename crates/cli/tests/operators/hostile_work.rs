@@ -325,8 +325,9 @@ fn dear_requests(
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it is timed, and takes a minute"]
 async fn a_crowd_that_takes_turns_with_dear_requests_pauses_no_one_for_a_second() {
-    let cluster =
-        TestCluster::start(&with_tariffs(Plan::new(1, CROWD + 1).with_liars(|_| "mixed".into())));
+    let cluster = TestCluster::start(&with_tariffs(
+        Plan::new(1, CROWD + 1).with_liars(|_| "restless".into()),
+    ));
     let (honest, dear) = (cluster.client(CROWD).await, lay_out_a_dear_page(&cluster).await);
     let connect = |member| {
         let dial = |to| dial(&cluster, cluster.member_key(member), to);

@@ -8,7 +8,8 @@ use crate::common::{TestCluster, ledgerline, replica};
 /// The simulator runs every kind. Here, the one that is all of them, and the one that makes most up.
 #[tokio::test(flavor = "multi_thread")]
 async fn with_a_liar_in_every_shard_transactions_are_saved_and_a_wiped_replica_is_rebuilt() {
-    let plan = Plan::new(2, 6).with_liars(|shard| ["forge", "mixed"][usize::from(shard.0)].into());
+    let plan =
+        Plan::new(2, 6).with_liars(|shard| ["forge", "restless"][usize::from(shard.0)].into());
     let mut cluster = TestCluster::start(&plan);
     let load = Load::start(&cluster, 100).await;
     load.wait_for_more(200);

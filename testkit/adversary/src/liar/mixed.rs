@@ -6,6 +6,7 @@ use std::time::Duration;
 use ledgerline_protocol::{Address, Message, Timestamp};
 use rand::RngExt;
 
+use super::out_of_step::OutOfStep;
 use super::wire::Wire;
 use super::{LiarKind, Tactic};
 
@@ -19,9 +20,13 @@ pub struct Mixed {
 }
 
 impl Mixed {
-    pub fn new() -> Mixed {
-        let others = LiarKind::ALL.into_iter().filter(|kind| *kind != LiarKind::Mixed);
-        let tactics = others.map(LiarKind::tactic).collect();
+    pub fn new(out_of_step: OutOfStep) -> Mixed {
+        let tactic = |kind| match kind {
+            LiarKind::Restless => None,
+            LiarKind::OutOfStep => Some(Box::new(out_of_step) as Box<dyn Tactic>),
+            _ => Some(kind.tactic()),
+        };
+        let tactics = LiarKind::ALL.into_iter().filter_map(tactic).collect();
         Mixed { tactics, chosen: None, spell_ends: Timestamp::default() }
     }
 

@@ -23,6 +23,7 @@ use std::time::Duration;
 use ledgerline_protocol::{Address, Charter, Message, Peer, ReplicaId, SecretKey, Timestamp};
 
 use crate::UnknownName;
+use out_of_step::OutOfStep;
 use wire::Wire;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,6 +49,9 @@ pub enum LiarKind {
     /// Keeps changing its own start number, and claims to know of later starts of its peers.
     OutOfStep,
     /// Changes among all of the above.
+    Restless,
+    /// The same, but announces no new starts. Each of those stops the honest replica within, which then has nothing
+    /// to lie about for up to a minute. So this is the one to measure with.
     Mixed,
     /// Hides its queue from members.
     NoQueue,
@@ -56,7 +60,7 @@ pub enum LiarKind {
 }
 
 impl LiarKind {
-    /// Those that lie about transactions or data.
+    /// Those that lie about transactions or data. `Mixed` does nothing that `Restless` does not.
     pub const ALL: [LiarKind; 11] = [
         LiarKind::Silent,
         LiarKind::Slow,
@@ -68,7 +72,7 @@ impl LiarKind {
         LiarKind::BadMacs,
         LiarKind::RootPerVote,
         LiarKind::OutOfStep,
-        LiarKind::Mixed,
+        LiarKind::Restless,
     ];
 
     /// Those that lie only about their load.
@@ -85,8 +89,9 @@ impl LiarKind {
             LiarKind::BadSignatures => Box::new(bad_signatures::BadSignatures),
             LiarKind::BadMacs => Box::new(bad_macs::BadMacs),
             LiarKind::RootPerVote => Box::new(root_per_vote::RootPerVote),
-            LiarKind::OutOfStep => Box::new(out_of_step::OutOfStep),
-            LiarKind::Mixed => Box::new(mixed::Mixed::new()),
+            LiarKind::OutOfStep => Box::new(OutOfStep { restarts: true }),
+            LiarKind::Restless => Box::new(mixed::Mixed::new(OutOfStep { restarts: true })),
+            LiarKind::Mixed => Box::new(mixed::Mixed::new(OutOfStep { restarts: false })),
             LiarKind::NoQueue => Box::new(false_queue::FalseQueue(None)),
             LiarKind::EndlessQueue => Box::new(false_queue::FalseQueue(Some(Duration::MAX))),
         }
@@ -106,6 +111,7 @@ impl fmt::Display for LiarKind {
             LiarKind::BadMacs => "bad-macs",
             LiarKind::RootPerVote => "root-per-vote",
             LiarKind::OutOfStep => "out-of-step",
+            LiarKind::Restless => "restless",
             LiarKind::Mixed => "mixed",
             LiarKind::NoQueue => "no-queue",
             LiarKind::EndlessQueue => "endless-queue",
@@ -117,7 +123,10 @@ impl FromStr for LiarKind {
     type Err = UnknownName;
 
     fn from_str(name: &str) -> Result<Self, UnknownName> {
-        crate::named(&[&LiarKind::ALL[..], &LiarKind::ABOUT_LOAD].concat(), name)
+        crate::named(
+            &[&LiarKind::ALL[..], &[LiarKind::Mixed], &LiarKind::ABOUT_LOAD].concat(),
+            name,
+        )
     }
 }
 

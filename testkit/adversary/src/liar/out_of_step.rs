@@ -16,7 +16,11 @@ use super::wire::{Wire, own_word};
 /// One batch in so many is followed by a new start.
 const RESTART_ONE_IN: u32 = 32;
 
-pub struct OutOfStep;
+#[derive(Clone, Copy)]
+pub struct OutOfStep {
+    /// Whether it announces starts that it has not made.
+    pub restarts: bool,
+}
 
 impl Tactic for OutOfStep {
     fn tell(&mut self, wire: &mut Wire, to: Address, mut message: Message) {
@@ -37,7 +41,7 @@ impl Tactic for OutOfStep {
                 Peer::Batch(batch) => {
                     let position = Position { start, ..batch.position };
                     wire.send_batch(to, Batch { viewpoint, position, ..Batch::clone(batch) });
-                    if wire.one_in(RESTART_ONE_IN) {
+                    if self.restarts && wire.one_in(RESTART_ONE_IN) {
                         restart(wire);
                     }
                     return;

@@ -180,7 +180,7 @@ fn report() -> Report {
 
 #[test]
 fn names_parse_back_and_a_wrong_one_lists_the_right_ones() {
-    for kind in LiarKind::ALL.into_iter().chain(LiarKind::ABOUT_LOAD) {
+    for kind in LiarKind::ALL.into_iter().chain([LiarKind::Mixed]).chain(LiarKind::ABOUT_LOAD) {
         assert_eq!(kind.to_string().parse(), Ok(kind));
     }
     assert!("honest".parse::<LiarKind>().unwrap_err().to_string().contains("bad-signatures"));
@@ -497,6 +497,18 @@ fn out_of_step_keeps_announcing_later_starts() {
         _ => None,
     };
     assert!(BTreeSet::from_iter(sent.iter().filter_map(number)).len() > 2);
+}
+
+#[test]
+fn mixed_announces_no_start_and_restless_does() {
+    let announces = |kind| {
+        let (mut liar, heartbeat) = (liar(kind), (peer(1), told(&batch(me(), 1, [], 0))));
+        let mut sent = (0..64).flat_map(|second| {
+            liar.outbound(NOW + ms(1_000 * second), vec![heartbeat.clone(); 64])
+        });
+        sent.any(|(_, it)| matches!(it, Message::Peer(peer) if matches!(*peer, Peer::Hello(_))))
+    };
+    assert_eq!([LiarKind::Mixed, LiarKind::Restless].map(announces), [false, true]);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use std::ops::Range;
 use ledgerline_sim::Dice;
 use steps::*;
 
-const LIARS: [&str; 6] = ["stale", "forge", "equivocate", "abort", "silent", "mixed"];
+const LIARS: [&str; 6] = ["stale", "forge", "equivocate", "abort", "silent", "restless"];
 
 fn seeds() -> Range<u64> {
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());

@@ -80,5 +80,5 @@ fn a_fleet_saves_most_calls_while_its_hosts_stall_and_all_once_that_is_over() {
 
 #[test]
 fn so_it_does_beside_liars_of_every_kind() {
-    ride_out_stalls(LiarKind::Mixed, 3);
+    ride_out_stalls(LiarKind::Restless, 3);
 }

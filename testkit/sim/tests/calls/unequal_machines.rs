@@ -79,7 +79,7 @@ fn so_they_do_if_the_liar_votes_by_spells() {
     let shards = [[2, 2, 2, 4, 6, 2], [2, 2, 2, 4, 8, 2], [1, 1, 1, 4, 6, 1], [1, 1, 1, 4, 12, 1]];
     for seed in 0..5 {
         for slowness in shards {
-            surge(LiarKind::Mixed, slowness, seed);
+            surge(LiarKind::Restless, slowness, seed);
         }
     }
 }

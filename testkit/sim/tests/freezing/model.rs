@@ -12,7 +12,7 @@ use crate::*;
 
 /// With all three frozen, the other five can just amend.
 const VICTIMS: [MemberId; 3] = [MemberId(5), MemberId(6), MemberId(7)];
-const LIARS: [&str; 6] = ["stale", "forge", "equivocate", "abort", "silent", "mixed"];
+const LIARS: [&str; 6] = ["stale", "forge", "equivocate", "abort", "silent", "restless"];
 const STEPS: usize = 8;
 
 struct Run {

@@ -88,9 +88,9 @@ fn is_saved(world: &mut World, draft: &Draft) -> bool {
 #[test]
 fn beside_a_liar_in_both_halves_only_moved_keys_pause_and_old_receipts_stand() {
     let mut world = filled(Setup::default());
-    world.lie(replica(0, 0), "mixed".parse().unwrap());
+    world.lie(replica(0, 0), "restless".parse().unwrap());
     let begins = split(&mut world);
-    world.lie(replica(1, 0), "mixed".parse().unwrap());
+    world.lie(replica(1, 0), "restless".parse().unwrap());
     let [kept, moved] = [PARENT, CHILD].map(|it| key_in(&world, it));
     run_to(&mut world, begins - ms(50));
     let last = write(&mut world, &moved, "last");
@@ -404,7 +404,7 @@ fn a_seat_that_goes_back_to_before_its_seed_shows_nothing_stale() {
     let before_the_seed = world.disk_image(seats[1]);
     until_serving(&mut world, CHILD.replicas());
     for liar in [replica(0, 0), replica(1, 0)] {
-        world.lie(liar, "mixed".parse().unwrap());
+        world.lie(liar, "restless".parse().unwrap());
     }
     write_all(&mut world, "new");
     world.roll_back(seats[0], &before_the_link);

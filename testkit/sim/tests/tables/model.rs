@@ -16,7 +16,7 @@ const READERS: [MemberId; 3] = [MemberId(5), MemberId(6), MemberId(7)];
 const NAMES: [&str; 6] = ["m5", "m6", "m7", "m5-", "m50", "m4"];
 const PREFIXES: [&str; 6] = ["mail", "mail", "mail/3", "mail-box", "tally", "memo"];
 const GRANTS: [&[&str]; 4] = [&["{to}"], &["{from}"], &["{to}", "{from}"], &["anyone"]];
-const LIARS: [&str; 5] = ["forge", "stale", "silent", "slow", "mixed"];
+const LIARS: [&str; 5] = ["forge", "stale", "silent", "slow", "restless"];
 const STEPS: usize = 60;
 
 #[derive(Clone, Debug, PartialEq)]

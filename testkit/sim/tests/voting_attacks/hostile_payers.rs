@@ -258,7 +258,7 @@ fn failed_reads_amid_stalls(latency_ms: u64, liar: LiarKind) -> usize {
 #[test]
 fn a_counter_is_read_beside_a_liar_while_a_crowd_of_payers_stalls_in_every_way() {
     for (latency_ms, liar) in
-        [(1, LiarKind::Mixed), (35, LiarKind::Silent), (35, LiarKind::Equivocate)]
+        [(1, LiarKind::Restless), (35, LiarKind::Silent), (35, LiarKind::Equivocate)]
     {
         assert_eq!(failed_reads_amid_stalls(latency_ms, liar), 0, "{latency_ms} ms, {liar:?}");
     }

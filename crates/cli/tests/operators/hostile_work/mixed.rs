@@ -213,7 +213,7 @@ fn assert_harmless(
 #[ignore = "it is timed, and takes two minutes"]
 async fn a_crowd_and_a_liar_that_mix_their_attacks_pause_no_one_and_fill_no_memory() {
     let cluster = &TestCluster::start(&with_tariffs(
-        with_accounts(Plan::new(1, MEMBERS)).with_liars(|_| "mixed".into()),
+        with_accounts(Plan::new(1, MEMBERS)).with_liars(|_| "restless".into()),
     ));
     let (honest, range) = (cluster.client(CROWD).await, lay_out_a_dear_page(cluster).await);
     let witness = honest_replicas(cluster).next().unwrap();
@@ -251,8 +251,9 @@ async fn a_crowd_and_a_liar_that_mix_their_attacks_pause_no_one_and_fill_no_memo
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it is timed, and takes a minute"]
 async fn a_crowd_that_deserts_the_largest_parts_as_fast_as_it_may_pauses_no_one() {
-    let cluster =
-        &TestCluster::start(&with_accounts(Plan::new(1, MEMBERS)).with_liars(|_| "mixed".into()));
+    let cluster = &TestCluster::start(
+        &with_accounts(Plan::new(1, MEMBERS)).with_liars(|_| "restless".into()),
+    );
     let honest = cluster.client(CROWD).await;
     let attacks =
         [0, 1, 2, 3].map(|it| every(1, move |wires, turn| fill_the_room(wires, 4 * turn + it)));
@@ -264,8 +265,9 @@ async fn a_crowd_that_deserts_the_largest_parts_as_fast_as_it_may_pauses_no_one(
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it is timed"]
 async fn a_crowd_that_deserts_the_largest_parts_leaves_no_outcome_of_a_bulk_load_unknown() {
-    let cluster =
-        &TestCluster::start(&with_accounts(Plan::new(1, MEMBERS)).with_liars(|_| "mixed".into()));
+    let cluster = &TestCluster::start(
+        &with_accounts(Plan::new(1, MEMBERS)).with_liars(|_| "restless".into()),
+    );
     let (honest, loader) = (cluster.client(CROWD).await, cluster.client(CROWD + 1).await);
     let load = |group: usize| {
         let loader = loader.clone();
