@@ -8,6 +8,7 @@ mod flood;
 mod freeze;
 mod junk;
 mod kit;
+mod priority;
 
 use std::fmt;
 use std::str::FromStr;
@@ -42,11 +43,13 @@ pub enum Raid {
     Junk,
     /// Behaves well for seconds on end, and then floods at the same moment as its accomplices.
     Defect,
+    /// Keeps asking for priority at all of its targets. It sends no transaction.
+    Priority,
 }
 
 impl Raid {
-    pub const ALL: [Raid; 5] =
-        [Raid::Flood, Raid::FloodAcross, Raid::Freeze, Raid::Junk, Raid::Defect];
+    pub const ALL: [Raid; 6] =
+        [Raid::Flood, Raid::FloodAcross, Raid::Freeze, Raid::Junk, Raid::Defect, Raid::Priority];
 
     fn tactic(self, campaign: &Campaign) -> Box<dyn Tactic> {
         match self {
@@ -55,6 +58,7 @@ impl Raid {
             Raid::Freeze => Box::new(freeze::Freeze::new(campaign)),
             Raid::Junk => Box::new(junk::Junk::default()),
             Raid::Defect => Box::new(defect::Defect::new(campaign)),
+            Raid::Priority => Box::new(priority::Press::new(campaign)),
         }
     }
 }
@@ -67,6 +71,7 @@ impl fmt::Display for Raid {
             Raid::Freeze => "freeze",
             Raid::Junk => "junk",
             Raid::Defect => "defect",
+            Raid::Priority => "priority",
         })
     }
 }

@@ -22,6 +22,12 @@ const VICTIM_BYTES: usize = 200;
 const VICTIM_EVERY_US: u64 = 500_000;
 const LARGE_WRITE_EVERY_US: u64 = 1_000_000;
 
+/// How often a member asks for priority, which lapses after 1.4 s.
+const PRIORITY_REQUESTS_PER_S: f64 = 2.0;
+
+/// The indexes that a member may scan under its own name, and in which honest members' transactions write rows.
+const OWN_INDEXES: [&str; 3] = ["status.by_provider", "status.by_payer", "link.by_secondary"];
+
 /// Raids are aimed at it, and probes test it.
 const BESIEGED: ShardId = ShardId(0);
 
@@ -68,7 +74,8 @@ fn victim(job: &Job, charter: &Charter) -> Key {
 /// Gives each attack an equal share of the hostile traffic, and of the hostile members.
 ///
 /// A member keeps to one attack where there are enough to go round. Otherwise the blatant ones would
-/// cost it the good name that the subtle ones need.
+/// cost it the good name that the subtle ones need. Asking for priority takes no transaction, so every
+/// member does that as well.
 pub(super) fn add_attacks(
     job: &mut Job,
     (charter, workload): (&Charter, &Workload),
@@ -76,9 +83,17 @@ pub(super) fn add_attacks(
     random: &mut impl Rng,
 ) -> Result<()> {
     let Workload { rate, hostile_percent: percent, attacks, .. } = workload;
+    let (free, attacks): (Vec<&Attack>, _) =
+        attacks.iter().partition(|it| **it == Attack::Raid(Raid::Priority));
+    if !free.is_empty() {
+        for member in hostile {
+            let raiding = ask_for_priority(job, charter, *member, workload.duration_us)?;
+            job.raids.push(raiding);
+        }
+    }
     let per_s = rate * percent / (100.0 - percent) / attacks.len() as f64;
     let members = hottest(job, hostile);
-    for (turn, attack) in attacks.iter().enumerate() {
+    for (turn, attack) in attacks.iter().copied().enumerate() {
         let crew = members.iter().skip(turn % members.len()).step_by(attacks.len());
         let crew = Vec::from_iter(crew);
         match *attack {
@@ -99,6 +114,23 @@ pub(super) fn add_attacks(
         }
     }
     Ok(())
+}
+
+/// At the raids' victim, and at the member's own rows in every shard. One of those changes with each step of each of
+/// its claims, whoever takes that step.
+fn ask_for_priority(
+    job: &Job,
+    charter: &Charter,
+    member: Member,
+    until_us: u64,
+) -> Result<Raiding> {
+    let mut targets = vec![victim(job, charter).to_string()];
+    for index in OWN_INDEXES {
+        let (index, name) = (charter.index_named(index)?, job.names.member(member));
+        targets.extend(charter.shards().map(|shard| index.prefix(shard, &[name])));
+    }
+    let per_s = PRIORITY_REQUESTS_PER_S;
+    Ok(Raiding { member, raid: Raid::Priority, targets, per_s, burst: 0, until_us })
 }
 
 /// Adds an arrival at each of `times`, on a key drawn by how often honest members use it.

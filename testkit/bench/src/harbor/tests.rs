@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use foldhash::{HashMap, HashSet};
-use ledgerline_protocol::{Key, MemberId};
+use ledgerline_adversary::Raid;
+use ledgerline_protocol::{Key, MemberId, Use};
 
 use super::*;
 use crate::job::{Arrival, Job, Load, Work};
@@ -152,13 +153,14 @@ fn hostile_members_send_their_share_at_keys_that_they_may_use_and_nothing_else()
     let hostile = ATTACKED.hostile();
     assert_eq!(hostile.len(), 34);
     let holding = ATTACKED.arrivals.iter().filter(|arrival| hostile.contains(&arrival.member));
-    let raiding: f64 = ATTACKED.raids.iter().map(|raiding| 30.0 * raiding.per_s).sum();
+    let raids = ATTACKED.raids.iter().filter(|it| it.raid != Raid::Priority);
+    let raiding: f64 = raids.clone().map(|raiding| 30.0 * raiding.per_s).sum();
     let all = ATTACKED.arrivals.len() as f64 + raiding;
     assert_near(&[100.0 * (holding.clone().count() as f64 + raiding) / all], &[6.0], 0.2);
     // Part-timers finish two in three, and share the third among the five ways to stall.
     let ways = shares(holding.map(|arrival| arrival.misbehave));
     assert_near(&ways, &[11.1, 17.8, 17.8, 17.8, 17.8, 17.8], 1.0);
-    assert_near(&shares(ATTACKED.raids.iter().map(|raiding| raiding.raid)), &[20.0; 5], 0.1);
+    assert_near(&shares(raids.map(|raiding| raiding.raid)), &[20.0; 5], 0.1);
     assert!(tasks(&ATTACKED).all(|(arrival, _)| !hostile.contains(&arrival.member)));
     let mut writes = 0;
     for arrival in &ATTACKED.arrivals {
@@ -170,6 +172,19 @@ fn hostile_members_send_their_share_at_keys_that_they_may_use_and_nothing_else()
         writes += usize::from(!location.kind().is_counter());
     }
     assert!(writes > 1_000);
+}
+
+#[test]
+fn every_hostile_member_also_asks_for_priority_at_ranges_that_it_may_scan_in_every_shard() {
+    let raids = Vec::from_iter(ATTACKED.raids.iter().filter(|it| it.raid == Raid::Priority));
+    assert_eq!(raids.len(), 34);
+    for raiding in raids {
+        let member = CHARTER.member(MemberId(raiding.member));
+        let ranges = raiding.targets[1..].iter().map(|it| Use::Scan.target(&it.as_str().into()));
+        let located = ranges.map(|range| range.locate(&CHARTER, Some(member)).unwrap());
+        let shards = HashSet::from_iter(located.filter_map(|(shard, may)| may.then_some(shard)));
+        assert_eq!(shards.len(), 16);
+    }
 }
 
 #[test]
