@@ -1,5 +1,7 @@
 # 166. A few honest writers make a record unreadable
 
+**Open below level 3,** where no call has priority.
+
 **How it showed.** An independent check of a record of clients' calls had four members put one record in a loop, 230
 times a second in all. All 23 reads of it ended as conflicts, as did 12 of 15 scans of a group that was written so, and
 3 of 3 updates.

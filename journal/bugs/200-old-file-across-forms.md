@@ -9,8 +9,8 @@ of a replaced correction.
 was not read.
 
 **Fix.** Every stated time gives a window in UTC, and an entry whose window is over before a saved correction's is
-superseded. A reissue cannot bring back a replaced version, and its repeat leaves no mark. Overlapping windows are
-[still open](180-zoneless-time.md).
+superseded. A reissue cannot bring back a replaced version, and its repeat leaves no mark. Overlapping windows were
+[fixed later](180-zoneless-time.md).
 
 **Cost.** A FHIR correction with an older `created` day needs a `meta.lastUpdated` to follow one by hand.
 

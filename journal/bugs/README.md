@@ -1,8 +1,44 @@
 # The bugs
 
 One page for each bug that was found at 213b7f9 or since: how it showed, what caused it, how it was fixed, and which test shows it.
-Those that are **open**, in whole or in part, are among [the known issues](../../README.md#known-issues), and each has a test that is expected to fail.
+Those that are **open**, in whole or in part, are [listed first](#open-bugs), and each has a test that is expected to fail.
 What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [What the fixes cost](cost.md) has one too.
+
+## Open bugs
+
+None is known to lose data or to give a wrong answer. [The README](../../README.md#known-issues) repeats those that a user is
+likely to meet.
+
+| leaks | bugs |
+|---|---|
+| By timing a listing, a member can tell whether a record exists that it may not read. | [537](537-cost-of-a-listing.md) |
+| Below level 3, a ruling's parts can name other hospitals' claims. | [585](585-deductible-names-hospitals.md) |
+
+| replicas and shards that stop | bugs |
+|---|---|
+| A small disk can fill with the seals of empty epochs, as after days switched off. | [152](152-empty-seals.md), [370](370-seals-spend-the-reserve.md) |
+| If another program fills a disk until the log has no room, that replica answers nothing until there is room. | [439](439-exit-on-a-filled-disk.md) |
+| If three or four clocks are ahead for long, or during another fault, their shard stops until real time catches up. | [155](155-many-early-clocks.md) |
+| Two lost disks stop a shard if a replacement was forced while another replica was far behind. | [159](159-two-honest-disks.md) |
+| One shard's outage can stop the others' seals, slow their restarts, and during a charter change stop their writes. | [161](161-outage-spreads.md), [329](329-slow-start-behind-held-up-seals.md) |
+
+| calls that fail or are slow although there is a quorum | bugs |
+|---|---|
+| If a record gets more updates than it can take, reads of it may fail too. Below level 3, a few busy writers are enough. | [590](590-readers-of-a-full-record.md), [166](166-starved-reader.md) |
+| Hostile members can misuse priority to fail calls: in a shard near its capacity, at a record that they write, or on slow writes to many shards. | [591](591-priority-on-a-wide-range.md), [593](593-false-ages-with-priority.md), [594](594-slow-writes-and-slots.md) |
+| An overload can leave a few outcomes unknown, and make seals late. | [137](137-unknown-in-an-overload.md), [144](144-seals-behind-a-flood.md), [553](553-late-seals-on-unequal-machines.md) |
+| A few calls can be refused just after an overload, or below level 3 after a slow restart. | [566](566-shed-after-a-surge.md), [520](520-no-reports-below-level-3.md) |
+| Hundreds of concurrent calls of 1 MiB can fail in part if the replicas are short of CPU. | [630](630-large-gathers-on-a-starved-machine.md) |
+| At 20 Mbit/s, small calls fail behind a large one, a scan of 2 MB can fail, and `submit` cannot save 1 MB. | [169](169-narrow-uplink.md), [170](170-narrow-downlink.md) |
+| Debits of many prepaid accounts are not batched, and under an older charter an overdraft splits a batch. | [167](167-debits-go-alone.md), [230](230-denied-calls-cut-a-batch.md) |
+| A transaction fails if it scans past tens of thousands of deletes that are not yet sealed. | [175](175-scan-with-no-place-to-resume.md) |
+| With few replicas working, a snapshot can expire early and a read can abort. | [130](130-snapshot-held-by-too-few.md), [143](143-missed-by-one-of-four.md) |
+| Hostile members can delay adds by 1.75 s, and make some calls on busy keys conflict. | [92](92-open-pauses.md), [64](64-much-read-record.md), [65](65-stallers-on-skewed-keys.md), [567](567-partial-stalls.md) |
+| With a liar's help, they can block a write for over 2 s, or the reads of a busy balance. | [142](142-split-rounds.md), [49](49-hidden-credits.md) |
+| Hostile members can block two rival charter changes that are both fully signed. Sign one at a time. | [123](123-overtaken-change.md) |
+| After a reload, a client's first call with an idempotency key needs shards that it does not touch. | [399](399-keyed-calls-need-unrelated-shards.md) |
+| Joined functions that share a key can time out if they await a read that was begun outside them. Await it first. | [298](298-piece-awaits-a-read-around-it.md) |
+| A flood of connections that look like a caller's can keep that caller out of a gateway. | [69](69-strangers-starve-callers.md) |
 
 ## Lost data, forged values and wrong answers
 
@@ -193,7 +229,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [163. A damaged store on a volume of its own is never repaired](163-store-on-its-own-volume.md)
 - [164. A replica that loses an empty marker file exits at every start](164-lost-marker.md)
 - [165. After a long outage, outcomes and receipts expire before they can be had](165-pruned-as-an-outage-ends.md)
-- [166. A few honest writers make a record unreadable](166-starved-reader.md)
+- [166. A few honest writers make a record unreadable](166-starved-reader.md) (**open** below level 3)
 - [167. Calls that debit an account with a credit limit never shared a batch](167-debits-go-alone.md) (**open**)
 - [168. Calls that each update two busy records often end as conflicts](168-two-busy-records.md) (a stated limit)
 - [590. A record that is past its capacity can fail its readers](590-readers-of-a-full-record.md) (**open**)
