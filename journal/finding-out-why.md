@@ -61,4 +61,4 @@ A call in a crowd that ends throttled, late or timed out queues again, but only 
 **That was not enough on a busy machine.** The test failed in two whole runs of the suite out of two, and in 5 of 6 copies that shared their cores with busy loops. A call
 queued again only if another had been served during its own turn. But a slow shard's calls are shed at once, so none had. With that mended, 2 of 6 still failed, and
 a trace showed two more ways. A call that moved to a stuck shard's line was no longer one of a crowd. And three seconds with no large write saved ended them all, though
-the shard answered. Now one of a crowd gives up as the line does, when no call has been served for a timeout. That leaves [bug 630](bugs/630-large-gathers-on-a-starved-machine.md).
+the shard answered. Now one of a crowd gives up as the line does, when no call has been served for a timeout. That left [bug 630](bugs/630-large-gathers-on-a-starved-machine.md), and gave way to [one rule](one-rule-for-a-crowd.md).

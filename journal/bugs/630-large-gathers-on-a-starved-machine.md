@@ -1,17 +1,14 @@
-# 630. A gather of large calls can fail on a starved machine
+# 630. A gather of large calls could fail on a starved machine
 
-**Open in part.**
+**Fixed.**
 
 **How it showed.** The test of 250 gathered writes and 1,000 gathered reads of 1 MiB failed in two whole runs of the suite out of two, as `Unavailable`.
-It passes on an idle machine. To show it, run two copies on the same two cores, beside four busy loops.
+It passed on an idle machine. To show it, run two copies on the same two cores, beside busy loops.
 
-**What is mended.** [The entry on finding out why](../finding-out-why.md#a-gather-of-large-calls) has three ways in which a call of a crowd was not queued again.
-Before those mends, 5 of 6 starved copies failed. After them, 7 of 18 did.
+**Cause.** A starved shard that is busy with large values can be silent for a second, and the client then takes it for stuck. Its calls moved to a line of
+their own, and stayed there although the shard answered again. That line had stricter rules than the main one, and saw none of what the main one served.
+[Three earlier mends](../finding-out-why.md#a-gather-of-large-calls) had each added a case, and left 7 of 18 starved copies failing.
 
-**What is left.** A starved shard that is busy with large values can be silent for a second, and the client then takes it for stuck. Its calls move to a line of
-their own, where they keep to their timeout, as in an outage. They stay there although the shard answers again. Every failure that we traced afterwards was in that line.
+**Fix.** [One rule for every line](../one-rule-for-a-crowd.md): a call of a crowd queues again until its line is down, and chooses its line anew each time.
 
-**The likely fix,** which is not built: when such a call ends unsaved and its shard is no longer stuck, it goes back to the main line.
-
-**Test.** `test_gathers_of_large_writes_and_reads_queue_and_none_fails`, in Python, may fail with `Unavailable`. That depends on the machine, so it may also pass.
-Its load and its assertions are unchanged, and a conflict or a wrong value still fails it.
+**Test.** `test_gathers_of_large_writes_and_reads_queue_and_none_fails`, in Python, which is no longer expected to fail, and those in `api/admission/tests.rs`.

@@ -28,7 +28,6 @@ likely to meet.
 | Hostile members can misuse priority to fail calls: in a shard near its capacity, at a record that they write, or on slow writes to many shards. | [591](591-priority-on-a-wide-range.md), [593](593-false-ages-with-priority.md), [594](594-slow-writes-and-slots.md) |
 | An overload can leave a few outcomes unknown, and make seals late. | [137](137-unknown-in-an-overload.md), [144](144-seals-behind-a-flood.md), [553](553-late-seals-on-unequal-machines.md) |
 | A few calls can be refused just after an overload, or below level 3 after a slow restart. | [566](566-shed-after-a-surge.md), [520](520-no-reports-below-level-3.md) |
-| Hundreds of concurrent calls of 1 MiB can fail in part if the replicas are short of CPU. | [630](630-large-gathers-on-a-starved-machine.md) |
 | At 20 Mbit/s, small calls fail behind a large one, a scan of 2 MB can fail, and `submit` cannot save 1 MB. | [169](169-narrow-uplink.md), [170](170-narrow-downlink.md) |
 | Debits of many prepaid accounts are not batched, and under an older charter an overdraft splits a batch. | [167](167-debits-go-alone.md), [230](230-denied-calls-cut-a-batch.md) |
 | A transaction fails if it scans past tens of thousands of deletes that are not yet sealed. | [175](175-scan-with-no-place-to-resume.md) |
@@ -237,7 +236,8 @@ likely to meet.
 - [592. A request for priority kept the memory of the keys that it was refused](592-memory-of-refused-keys.md)
 - [593. Hostile writers with false ages gain by a reader's priority](593-false-ages-with-priority.md) (**open**)
 - [594. Slots cost a slow write in many shards several attempts](594-slow-writes-and-slots.md) (**open**)
-- [630. A gather of large calls can fail on a starved machine](630-large-gathers-on-a-starved-machine.md) (**open**)
+- [630. A gather of large calls could fail on a starved machine](630-large-gathers-on-a-starved-machine.md)
+- [695. A gather failed if its own event loop was busy for three seconds](695-gather-and-a-busy-loop.md)
 - [169. A member on a narrow link could not save a large value, or many at once](169-narrow-uplink.md) (**open**)
 - [170. A member on a narrow link could not read a large value](170-narrow-downlink.md) (**open**)
 - [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md)

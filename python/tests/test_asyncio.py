@@ -2,6 +2,7 @@ import asyncio
 import gc
 import os
 import threading
+import time
 from typing import assert_type
 
 import pytest
@@ -170,7 +171,22 @@ def test_a_client_outlives_event_loops_and_they_leave_nothing_open(
     assert descriptors_after(50) < before + 50
 
 
-@pytest.mark.xfail(strict=False, raises=ledgerline.Unavailable, reason="bug 630, if starved")
+def test_a_gather_outlasts_an_event_loop_that_is_busy_for_over_a_timeout(
+    cluster: Cluster, name: str
+) -> None:
+    client = cluster.aio_client("m54")
+
+    async def keep_busy() -> None:
+        time.sleep(6)
+
+    async def main() -> None:
+        await client.transact(lambda it: it.get(f"rec/r0/{name}/0"), timeout=PATIENCE)
+        calls = (increment(client, f"rec/r0/{name}/{number}") for number in range(400))
+        assert (await asyncio.gather(*calls, keep_busy()))[:400] == [1] * 400
+
+    asyncio.run(main())
+
+
 def test_gathers_of_large_writes_and_reads_queue_and_none_fails(own_cluster: Cluster) -> None:
     client, value = own_cluster.aio_client("m54"), bytes(1 << 20)
     keys = [f"rec/r0/g/{number}" for number in range(250)]
