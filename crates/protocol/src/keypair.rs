@@ -10,6 +10,8 @@ use aws_lc_rs::hmac::{self, HMAC_SHA256};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::montgomery::MontgomeryPoint;
+use curve25519_dalek::traits::IsIdentity;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 use zeroize::Zeroizing;
@@ -54,9 +56,11 @@ impl PublicKey {
 pub struct ExchangeKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl ExchangeKey {
-    /// Whether it has small order, so that every secret agrees with it on zero.
+    /// Whether it has small order, so that every secret agrees with it on zero. Eight times such a point is the identity,
+    /// on the curve and on its twist.
     pub fn is_weak(&self) -> bool {
-        SecretKey::from_seed([0; 32]).agree(self).is_none()
+        let eight = [true, false, false, false];
+        MontgomeryPoint(self.0).mul_bits_be(eight.into_iter()).is_identity()
     }
 }
 
@@ -248,7 +252,33 @@ impl fmt::Debug for SecretKey {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
+
+    #[test]
+    fn an_exchange_key_is_weak_exactly_if_nothing_can_be_agreed_with_it() {
+        let near = |rest: u8, top: u8| {
+            (0..=u8::MAX).map(move |low| {
+                let mut bytes = [rest; 32];
+                (bytes[0], bytes[31]) = (low, top);
+                bytes
+            })
+        };
+        // The small orders are at 0, 1 and -1, which can also be written with the prime added, and at two other points.
+        let torsion = curve25519_dalek::constants::EIGHT_TORSION.map(|it| it.to_montgomery().0);
+        let others = (0..=u8::MAX).map(|it| Hasher::new("a key").with(&it).finish().0);
+        let (secret, mut weak) = (SecretKey::from_seed([0; 32]), BTreeSet::new());
+        for mut bytes in near(0, 0).chain(near(0xff, 0x7f)).chain(torsion).chain(others) {
+            for unused_bit in [0, 0x80] {
+                bytes[31] ^= unused_bit;
+                let key = ExchangeKey(bytes);
+                assert_eq!(key.is_weak(), secret.agree(&key).is_none(), "{key:?}");
+                weak.extend(key.is_weak().then_some(bytes));
+            }
+        }
+        assert_eq!(weak.len(), 14);
+    }
 
     /// The first vector of RFC 8032, section 7.1, and Alice's of RFC 7748, section 6.1.
     #[test]

@@ -271,7 +271,7 @@ impl Charter {
                 "give a seat a new key when it gives it a new operator",
             )?;
         }
-        let next = Charter::index(terms.clone())?;
+        let next = Charter::index_after(Some(self), terms.clone())?;
         let is_kept_or_new = |(key, party): (&PublicKey, &Party)| {
             self.party(key) == Some(*party) || self.holder(key).is_none()
         };

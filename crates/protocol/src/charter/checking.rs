@@ -115,6 +115,18 @@ pub(crate) fn is_name(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.".contains(&b))
 }
 
+/// This is slow, so it leaves out the keys that an `earlier` charter has passed.
+fn refuse_weak_keys(terms: &Terms, earlier: Option<&Charter>) -> Result<(), CharterError> {
+    let is_weak = |key: &PublicKey| earlier.and_then(|it| it.party(key)).is_none() && key.is_weak();
+    if let Some(member) = terms.members.iter().find(|it| is_weak(&it.key)) {
+        return Err(CharterError::WeakKey(member.name.clone()));
+    }
+    let shards = (0..=u16::MAX).map(ShardId).zip(&terms.shards);
+    let mut seats = shards.flat_map(|(id, shard)| id.replicas().zip(&shard.replicas));
+    let weak = seats.find(|(_, it)| is_weak(&it.key));
+    weak.map_or(Ok(()), |(replica, _)| Err(CharterError::WeakKey(replica.to_string())))
+}
+
 impl Charter {
     /// A founding charter. Later ones come only from [`amended`](Self::amended).
     pub fn new(terms: Terms) -> Result<Charter, CharterError> {
@@ -126,6 +138,13 @@ impl Charter {
     }
 
     pub(crate) fn index(terms: Terms) -> Result<Charter, CharterError> {
+        Charter::index_after(None, terms)
+    }
+
+    pub(super) fn index_after(
+        earlier: Option<&Charter>,
+        terms: Terms,
+    ) -> Result<Charter, CharterError> {
         for (what, count, most) in [
             ("members", terms.members.len(), u16::MAX.into()),
             ("shards", terms.shards.len(), limits::SHARDS),
@@ -151,6 +170,7 @@ impl Charter {
         if terms.loading && terms.level < Level::SECOND {
             return Err(CharterError::Loading);
         }
+        refuse_weak_keys(&terms, earlier)?;
         let (tables, table_ids, shards, regions, members, parties) = Default::default();
         let seated = Seated { version: terms.version, begins: terms.begins() };
         let mut charter = Charter {
@@ -212,9 +232,6 @@ impl Charter {
     }
 
     fn add_key(&mut self, key: PublicKey, party: Party, name: &str) -> Result<(), CharterError> {
-        if key.is_weak() {
-            return Err(CharterError::WeakKey(name.to_owned()));
-        }
         match self.parties.insert(key, party) {
             Some(_) => Err(CharterError::RepeatedKey(name.to_owned())),
             None => Ok(()),

@@ -26,6 +26,9 @@ fn a_successor_may_change_members_keys_and_grants_but_nothing_that_data_depends_
         charter().admits(&terms)
     };
     assert_eq!(admits(|it| it.members[0].key = key("new").public()), Ok(()));
+    let weak = |name: &str| Err(CharterError::WeakKey(name.into()));
+    assert_eq!(admits(|it| it.members[2].key.0 = [0; 32]), weak("m2"));
+    assert_eq!(admits(|it| it.shards[1].replicas[3].key.0 = [0; 32]), weak("s1-3"));
     assert_eq!(admits(|it| it.tables[0].read = vec!["anyone".into()]), Ok(()));
     assert_eq!(admits(|it| it.tables.push(TableTerms::new("t/{a}", Kind::Record, &["a"]))), Ok(()));
 
