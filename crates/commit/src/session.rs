@@ -309,6 +309,9 @@ impl Session {
 
     /// Asks for one replica's word on itself. Ends in [`Done::Health`].
     pub fn health(&mut self, replica: ReplicaId, deadline: Timestamp) -> Tag {
+        if self.charter.has_shard(replica.shard) {
+            self.health.greeted(replica, deadline);
+        }
         self.look_up(replica.shard, Question::Health(replica.seat), deadline)
     }
 

@@ -67,6 +67,8 @@ struct Record {
     heard_at: Timestamp,
     /// Until when a message of which only some has come counts as on its way.
     arriving_until: Timestamp,
+    /// The deadline of a question about its health, if it has said nothing since. A new client knows nothing else of it.
+    greeted_until: Timestamp,
     /// When a transaction was first decided without its ack, if it has said nothing since.
     missed_at: Option<Timestamp>,
     /// That has happened again, when the first ack was long due.
@@ -163,6 +165,10 @@ impl HealthRecords {
         self.record(replica).out = !up;
     }
 
+    pub fn greeted(&mut self, replica: ReplicaId, deadline: Timestamp) {
+        self.record(replica).greeted_until = deadline;
+    }
+
     pub fn heard(&mut self, replica: ReplicaId, reply: &Reply, now: Timestamp) {
         let shard = self.shard_mut(replica.shard);
         if !shard.has_quorum() {
@@ -171,7 +177,7 @@ impl HealthRecords {
         let record = self.record(replica);
         (record.probes, record.missed_at, record.is_silent, record.heard_at) =
             (None, None, false, now);
-        record.arriving_until = Timestamp::default();
+        (record.arriving_until, record.greeted_until) = Default::default();
         record.out = match reply {
             Reply::Refused { refusal, .. } => *refusal == Refusal::NotReady,
             Reply::Health { health, .. } => health.phase != Phase::Serving,
@@ -353,7 +359,7 @@ impl HealthRecords {
         seats.sort_by_key(|seat| {
             let record = &shard.seats[seat.index()];
             let benched = record.benched_until.saturating_sub(shard.reads);
-            (record.is_gone(), record.is_silent, benched)
+            (record.is_gone(), record.is_silent, benched, step < record.greeted_until)
         });
         seats
     }

@@ -5,6 +5,7 @@ use ledgerline_protocol::{
     Answer, Digest, Entry, Epoch, Query, Refusal, Reply, Request, Stamp, Subject, Tag, Target,
     Timestamp, Violation,
 };
+use ledgerline_samples::replica;
 
 use self::Manner::*;
 use crate::script::*;
@@ -149,6 +150,23 @@ fn a_liar_is_soon_avoided_but_gets_another_chance() {
         let delayed =
             |readings: &[Reading]| readings.iter().filter(|read| read.took_ms > 1).count();
         assert!(delayed(&readings) < 20 && delayed(&readings[1_000..]) > 0);
+    }
+}
+
+#[test]
+fn a_first_read_passes_over_a_replica_that_has_yet_to_tell_its_health() {
+    for silent in 0..6 {
+        let (mut script, mut manners) = (Script::idle(), [Has(2); 6]);
+        manners[silent] = Silent;
+        let until = script.now + ms(500);
+        script.session.health(replica(0, silent as u64), until);
+        let is_asked = |script: &mut Script, manners| {
+            read(script, Breadth::Narrow, manners).asked.iter().any(|(seat, _)| *seat == silent)
+        };
+        assert!((0..100).all(|_| !is_asked(&mut script, manners)));
+        // The question may only have been lost.
+        script.run(500);
+        assert!((0..100).any(|_| is_asked(&mut script, [Has(2); 6])));
     }
 }
 
