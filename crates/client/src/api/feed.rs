@@ -382,6 +382,11 @@ impl Feed {
         }
     }
 
+    /// The next change of a page that has already come. It suits a caller that keeps its place once for many changes.
+    pub fn next_at_hand(&mut self) -> Option<Change> {
+        self.draining.is_some().then(|| self.take_change())?
+    }
+
     fn poll(&self) -> Duration {
         self.client.charter().timing().epoch() / POLLS_PER_EPOCH
     }

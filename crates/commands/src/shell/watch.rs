@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ledgerline_client::parse_time;
-use ledgerline_client::{Change, Charter, Error, Feed, Op, Outage, Start};
+use ledgerline_client::{Change, Charter, Cursor, Error, Feed, Op, Outage, Start};
 use ledgerline_gateway::json::{Changed, date};
 use tempfile::NamedTempFile;
 use tokio::signal::unix::{SignalKind, signal};
@@ -71,7 +71,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     let feed = feed.map_err(|error| member.explain(error, [prefix.as_str()]))?;
     let mut watcher = Watcher { member, feed, cursor };
 
-    // These are heard only between changes, so that stopping never repeats one.
+    // These are heard only between pages, so that stopping never repeats one.
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     watcher.keep_place()?;
@@ -131,11 +131,27 @@ impl Watcher<'_> {
         Ok(())
     }
 
-    /// On a full disk, the change is neither shown nor passed.
-    fn show(&mut self, change: Change) -> anyhow::Result<()> {
-        let (draft, output) = (self.draft_place()?, output_file()?);
+    /// Shows the rest of its page too, so that they share their syncs. On a full disk, none is shown or passed.
+    fn show(&mut self, first: Change) -> anyhow::Result<()> {
+        let mut page = vec![(first, self.feed.cursor())];
+        while let Some(change) = self.feed.next_at_hand() {
+            page.push((change, self.feed.cursor()));
+        }
+        let (draft, output) = (self.draft(&self.feed.cursor())?, output_file()?);
         let length = output.as_ref().map(File::metadata).transpose()?.map_or(0, |it| it.len());
-        self.print(change).inspect_err(|_| _ = output.map(|it| it.set_len(length)))?;
+        let mut shown = None;
+        for (change, cursor) in page {
+            let printed = self.print(change);
+            if let (Err(_), Some(file)) = (&printed, &output) {
+                _ = file.set_len(length);
+                shown = None;
+            }
+            if printed.is_err() || reader_has_gone() {
+                shown.map_or(Ok(()), |cursor| self.keep(self.draft(&cursor)?))?;
+                return Ok(printed?);
+            }
+            shown = Some(cursor);
+        }
         self.keep(draft)
     }
 
@@ -152,20 +168,18 @@ impl Watcher<'_> {
         Ok(())
     }
 
+    /// Once the reader has gone, the feed is past changes that no one was shown.
     fn keep_place(&mut self) -> anyhow::Result<()> {
-        self.keep(self.draft_place()?)
+        if reader_has_gone() { Ok(()) } else { self.keep(self.draft(&self.feed.cursor())?) }
     }
 
-    fn draft_place(&self) -> anyhow::Result<Option<NamedTempFile>> {
-        self.cursor.as_ref().map(|file| file.draft(&self.feed.cursor())).transpose()
+    fn draft(&self, cursor: &Cursor) -> anyhow::Result<Option<NamedTempFile>> {
+        self.cursor.as_ref().map(|file| file.draft(cursor)).transpose()
     }
 
     /// The place is kept last, so it is never beyond what was printed.
     fn keep(&mut self, draft: Option<NamedTempFile>) -> anyhow::Result<()> {
-        let Some((file, draft)) = self.cursor.as_mut().zip(draft).filter(|_| !reader_has_gone())
-        else {
-            return Ok(());
-        };
+        let Some((file, draft)) = self.cursor.as_mut().zip(draft) else { return Ok(()) };
         output_file()?.iter().try_for_each(File::sync_data).context("cannot sync the output")?;
         file.keep(draft)
     }

@@ -1,5 +1,6 @@
 //! Exit code 0 means done, even if the output is closed or a signal comes.
 
+use std::io::{BufRead, BufReader};
 use std::time::SystemTime;
 
 use ledgerline_cluster::Plan;
@@ -34,6 +35,22 @@ fn a_command_that_only_prints_ends_with_its_reader_and_skips_no_change() {
         assert_eq!(desk.unread(words), 0, "{words}");
     }
     assert!(desk.said(&format!("{watch} --once")).contains("rec/r0/g/1"));
+}
+
+#[test]
+fn a_watch_whose_reader_leaves_within_a_page_resumes_after_what_it_printed() {
+    let desk = Desk::new(&Plan::default());
+    // One page, which is larger than a pipe.
+    let keys = Vec::from_iter((1_000..1_900).map(|it| format!("rec/r0/g/{it}")));
+    desk.said(&format!("txn put {} x", keys.join(" x put ")));
+    let words = "watch rec --from oldest --once --cursor place --json";
+    let key_in = |line: &str| line.parse::<serde_json::Value>().unwrap()["key"].take();
+    let mut watch = desk.start(words);
+    let taken = BufReader::new(watch.0.stdout.take().unwrap()).lines().take(10).count();
+    assert!(watch.0.wait().unwrap().success());
+    let rest = Vec::from_iter(desk.said(words).lines().map(key_in));
+    assert!((1..=keys.len() - taken).contains(&rest.len()), "{} are left", rest.len());
+    assert_eq!(rest, keys[keys.len() - rest.len()..]);
 }
 
 #[test]

@@ -56,6 +56,20 @@ fn a_kept_file_is_replaced_only_by_one_that_is_on_disk() {
     assert_fails_with(&output.unwrap(), "cannot write the access log");
 }
 
+#[test]
+fn the_changes_of_a_page_share_the_syncs_of_their_cursor() {
+    let desk = Desk::new(&Plan::default());
+    compile_disk(&desk, include_str!("syncs.c"));
+    let puts = Vec::from_iter((0..900).map(|it| format!("put rec/r0/g/{it} x")));
+    desk.said(&format!("txn {}", puts.join(" ")));
+    let words = "watch rec --from oldest --once --cursor place";
+    let output = desk.command(words).env("LD_PRELOAD", desk.file("unsynced.so")).output().unwrap();
+    assert_eq!(String::from_utf8(output.stdout).unwrap().lines().count(), 900);
+    // Two for the name of the file, and one each for its first place, the page, and its last place.
+    assert_eq!(fs::read(desk.file("syncs")).unwrap().len(), 5);
+    assert_eq!(desk.said(words), "");
+}
+
 /// A service reads the charter as a user of its own, and root may have any umask.
 #[test]
 fn a_file_that_is_replaced_can_be_read_by_just_those_who_could_before() {
