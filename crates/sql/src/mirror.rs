@@ -21,6 +21,9 @@ pub trait Contents {
     /// How many records a step takes on, unless its user says.
     const BATCH: NonZeroUsize;
 
+    /// Fails unless there is something to mirror, by the charter that the client has.
+    fn check(&self, client: &Client) -> Result<(), Error>;
+
     /// Creates the SQL tables if there are none, and otherwise checks whose they are.
     async fn establish(
         &mut self,

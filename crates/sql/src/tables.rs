@@ -31,19 +31,6 @@ impl Tables {
         Tables { tables: names.iter().map(|name| (name.clone(), None)).collect() }
     }
 
-    /// Fails unless the member may list each of these, by the charter that the client has.
-    pub fn check(client: &Client, names: &[String]) -> Result<(), ledgerline_client::Error> {
-        let (chain, now) = (client.charter(), client.now());
-        if chain.level_at(now) < Level::THIRD {
-            return Err(Outage::NoListings.into());
-        }
-        for name in names {
-            chain.at(now).layout(name)?;
-            chain.sight(client.member(), name, chain.epoch_of(now))?;
-        }
-        Ok(())
-    }
-
     /// Returns the furthest behind of their places, and whether any has moved. Together they are complete only at one
     /// moment: a listing ends at the seal where it began, and the other tables have moved on since.
     async fn advance_each(
@@ -73,6 +60,19 @@ impl Tables {
 
 impl Contents for Tables {
     const BATCH: NonZeroUsize = NonZeroUsize::new(20_000).unwrap();
+
+    /// The member must be able to list each table.
+    fn check(&self, client: &Client) -> Result<(), Error> {
+        let (chain, now) = (client.charter(), client.now());
+        if chain.level_at(now) < Level::THIRD {
+            return Err(Error::Ledger(Outage::NoListings.into()));
+        }
+        let checked = self.tables.keys().try_for_each(|name| {
+            chain.at(now).layout(name)?;
+            chain.sight(client.member(), name, chain.epoch_of(now)).map(drop)
+        });
+        checked.map_err(|violation| Error::Ledger(violation.into()))
+    }
 
     async fn establish(
         &mut self,

@@ -48,7 +48,7 @@ pub use model::records::{
     REVISIONS, Record, Referral, Response, Ruling, Stage, Status, Voided,
 };
 pub use model::refunded::Refunded;
-pub use model::seats::{HospitalSeat, check_seats, hospital_seats};
+pub use model::seats::{HospitalSeat, check_seats, has_tables, hospital_seats};
 pub use model::tables::{
     AUDITOR, HOSPITAL, INSURER, admit_auditors, claims_tables, keep_contracts_everywhere, tables,
 };

@@ -45,6 +45,10 @@ enum Obstacle {
     Locked(ledgerline_client::secrecy::Locked),
     #[error("the consortium is still being loaded: start the mirror once its rules are in force")]
     Loading,
+    #[error(
+        "the charter has no tables of Harbor's, so it has no claims: name a table with --table"
+    )]
+    NoTables,
     #[error("one of its tables receipts, seals and charter is damaged")]
     Damaged,
 }
@@ -69,6 +73,11 @@ pub struct Claims {
 
 impl Contents for Claims {
     const BATCH: NonZeroUsize = NonZeroUsize::new(2_000).unwrap();
+
+    fn check(&self, client: &Client) -> Result<(), Error> {
+        let has_tables = ledgerline_harbor::has_tables(client.charter().at(client.now()).terms());
+        Ok(has_tables.then_some(()).ok_or(Obstacle::NoTables)?)
+    }
 
     async fn establish(
         &mut self,

@@ -42,17 +42,18 @@ pub async fn run<Usual: Contents + Default>(
 ) -> anyhow::Result<()> {
     // Not left to clap, whose error would repeat the password.
     let database: Database = arguments.database.parse()?;
-    let names = &arguments.tables;
-    if names.is_empty() {
-        return keep(member, &database, &arguments, Usual::default).await;
+    match &arguments.tables[..] {
+        [] => keep(member, &database, &arguments, Usual::default).await,
+        names => keep(member, &database, &arguments, || Tables::new(names)).await,
     }
-    // The charter's file may be out of date. If it is not, no outage keeps a mirror from starting.
-    if Tables::check(&member.client, names).is_err() {
-        member.client.learn_charter(member.timeout).await?;
-        let checked = Tables::check(&member.client, names);
-        checked.map_err(|error| member.explain(error, names.iter().map(String::as_str)))?;
+}
+
+/// The exit code follows from the ledger's own error.
+fn unwrapped(error: Error) -> anyhow::Error {
+    match error {
+        Error::Ledger(error) => error.into(),
+        error => error.into(),
     }
-    keep(member, &database, &arguments, || Tables::new(names)).await
 }
 
 async fn keep<C: Contents>(
@@ -61,14 +62,13 @@ async fn keep<C: Contents>(
     arguments: &Arguments,
     contents: impl Fn() -> C,
 ) -> anyhow::Result<()> {
-    // The exit code follows from the ledger's own error.
-    let failure = |error| {
-        let error = match error {
-            Error::Ledger(error) => anyhow::Error::from(error),
-            error => error.into(),
-        };
-        error.context(format!("cannot mirror into {database}"))
-    };
+    // The charter's file may be out of date. If it is not, no outage keeps a mirror from starting.
+    if contents().check(&member.client).is_err() {
+        member.client.learn_charter(member.timeout).await?;
+        let (checked, names) = (contents().check(&member.client), arguments.tables.iter());
+        checked.map_err(|error| member.explain(unwrapped(error), names.map(String::as_str)))?;
+    }
+    let failure = |error| unwrapped(error).context(format!("cannot mirror into {database}"));
     let mut mirror = open(member, database, arguments, contents).await.map_err(failure)?;
     let result = match arguments.once {
         true => catch_up(member, &mut mirror).await,

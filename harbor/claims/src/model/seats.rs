@@ -25,6 +25,11 @@ fn claims(terms: &Terms) -> Option<&TableTerms> {
     terms.tables.iter().find(is_harbors)
 }
 
+/// Whether these are the terms of a consortium that runs Harbor.
+pub fn has_tables(terms: &Terms) -> bool {
+    claims(terms).is_some()
+}
+
 /// Those that the newest terms of `charter` give.
 pub fn hospital_seats(charter: &Charter) -> impl Iterator<Item = HospitalSeat> {
     seats_in(charter.terms(), Some(charter))
@@ -35,11 +40,11 @@ fn seats_in<'a>(
     terms: &'a Terms,
     earlier: Option<&'a Charter>,
 ) -> impl Iterator<Item = HospitalSeat> {
-    let shards = (0..=u16::MAX).map(ShardId).zip(&terms.shards).filter(|_| claims(terms).is_some());
+    let shards = (0..=u16::MAX).map(ShardId).zip(&terms.shards).filter(|_| has_tables(terms));
     let seats = shards.flat_map(|(id, shard)| id.replicas().zip(&shard.replicas));
     let is_hospital = move |name: &str| {
         let versions = earlier.into_iter().flat_map(Charter::chain).map(Charter::terms);
-        let versions = versions.chain([terms]).filter(|it| claims(it).is_some());
+        let versions = versions.chain([terms]).filter(|it| has_tables(it));
         versions.flat_map(|it| &it.members).any(|it| it.name == name && it.role == HOSPITAL)
     };
     seats

@@ -53,6 +53,18 @@ fn the_page_on_sql() {
     examples::check("docs/build/sql.md", tempfile::tempdir().unwrap().path(), &[]);
 }
 
+#[test]
+fn without_harbors_tables_a_mirror_asks_for_a_table_and_makes_no_database() {
+    let cluster = TestCluster::start(&Plan::default());
+    let database = cluster.dir().join("mirror.db");
+    let output = mirror(&cluster, database.to_str().unwrap(), "--once").output().unwrap();
+    assert_fails_with(
+        &output,
+        "no tables of Harbor's, so it has no claims: name a table with --table",
+    );
+    assert!(!database.exists());
+}
+
 const AWKWARD: &str = r#"
 [[tables]]
 pattern = "excluded/{value}/{VALUE}/{_key}/{a\"); DROP TABLE taken; -- $1 ?}"
