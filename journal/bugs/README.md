@@ -548,3 +548,5 @@ likely to meet.
 - [615. `mirror --once` left its tables at different moments](615-tables-of-two-moments.md)
 - [616. A mirror took its user's table for one that had been dropped](616-name-of-a-dropped-table.md)
 - [571. A read of a cold counter took three readers in turn](571-three-readers-for-a-counter.md)
+- [710. `dev --tables` accepted a misspelt role](710-misspelt-role-in-a-trial.md)
+- [711. Without Harbor's tables, `mirror` did not say what was wrong](711-mirror-without-harbor.md)

@@ -8,9 +8,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use ledgerline_adversary::LiarKind;
 use ledgerline_cluster::{Cluster, ClusterError, Plan, Topology};
+use ledgerline_commands::application::Application;
 use ledgerline_commands::charter::with_line;
-use ledgerline_commands::rehearsal::{amend_tables, check_tables};
+use ledgerline_commands::rehearsal::{amend_tables, check_grants, check_tables};
 use ledgerline_gateway::Token;
+use ledgerline_harbor_commands::Harbor;
 use ledgerline_harbor_commands::exchange::Exchange;
 use ledgerline_protocol::{MemberId, TableTerms};
 use tokio::signal::unix::{SignalKind, signal};
@@ -42,7 +44,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", conflicts_with = "topology")]
     tables: Option<PathBuf>,
 
-    /// With those tables: the roles to deal out to the members, in turn [default: Harbor's]
+    /// With those tables: the roles to deal out to the members, in turn. Grants may name no other [default: Harbor's]
     #[arg(long, value_name = "ROLE,..", value_delimiter = ',', requires = "tables")]
     roles: Vec<String>,
 
@@ -135,6 +137,8 @@ fn create_or_open(arguments: &Arguments, file: Option<Vec<TableTerms>>) -> anyho
         let Some((file, path)) = file.zip(tables.as_ref()) else {
             return Ok(Cluster::create(dir, &plan)?);
         };
+        let known = if roles.is_empty() { &Harbor.roles() } else { roles };
+        check_grants((&file, path), known, |name| plan.has_member(name))?;
         return match Cluster::create(dir, &Plan { tables: file, roles: roles.clone(), ..plan }) {
             Err(ClusterError::Charter(error)) => Err(with_line(error, path)),
             created => Ok(created?),

@@ -20,6 +20,7 @@ use ledgerline_transport::{read_charter, read_key};
 
 pub(crate) use self::clauses::difference;
 pub use self::clauses::time;
+pub(crate) use self::outline::{check_roles, roles_granted_in, roles_named_in};
 pub use self::safety::pending_change;
 use crate::application::Application;
 use crate::failure::{Exit, Failure};

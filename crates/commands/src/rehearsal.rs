@@ -1,14 +1,18 @@
 //! Rehearsing a change of tables on a trial cluster, whose keys are all at hand.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use ledgerline_client::{Client, Error};
 use ledgerline_protocol::{Charter, MemberId, Proposal, SecretKey, TableTerms, Terms, Violation};
 
-use crate::charter::{amend, difference, judge_change, now, pending_change, title, with_any_line};
+use crate::charter::{
+    amend, check_roles, difference, judge_change, now, pending_change, roles_granted_in,
+    roles_named_in, title, with_any_line,
+};
 use crate::levels;
 use crate::output::{say, write_file};
 use crate::patience::patiently;
@@ -30,9 +34,22 @@ fn terms_with(
     Ok(terms)
 }
 
-/// Refuses what `charter propose` would refuse of these tables, but for an unknown role: only an outline lists those.
+/// Refuses what `charter propose` would refuse of these tables. The roles are those that the charter names already.
 pub fn check_tables(charter: &Charter, tables: (&[TableTerms], &Path)) -> anyhow::Result<()> {
+    let roles = BTreeSet::from_iter(roles_named_in(charter.terms()).into_iter().map(|it| it.0));
+    let roles = Vec::from_iter(roles.into_iter().map(String::from));
+    check_grants(tables, &roles, |name| charter.member_named(name).is_some())?;
     terms_with(charter, tables, 0).map(drop)
+}
+
+/// A slip in a role would only leave members without their rights.
+pub fn check_grants(
+    (tables, file): (&[TableTerms], &Path),
+    roles: &[String],
+    is_member: impl Fn(&str) -> bool,
+) -> anyhow::Result<()> {
+    check_roles(roles_granted_in(tables, is_member), roles)
+        .with_context(|| file.display().to_string())
 }
 
 /// Has enough voters sign a change to these tables, and commits it. It returns once that is in force, and is in the

@@ -80,6 +80,10 @@ impl Plan {
         Plan { tables: [tables, self.tables].concat(), ..self }
     }
 
+    pub fn has_member(&self, name: &str) -> bool {
+        (0..self.members.into()).any(|number| member_name(number) == name)
+    }
+
     pub fn insurers(&self) -> usize {
         insurers_among(self.members.into())
     }
@@ -87,6 +91,10 @@ impl Plan {
     pub(crate) fn replicas(&self) -> usize {
         usize::from(self.shards) * REPLICAS
     }
+}
+
+fn member_name(number: usize) -> String {
+    format!("m{number}")
 }
 
 fn insurers_among(members: usize) -> usize {
@@ -98,7 +106,7 @@ impl Topology {
     pub(crate) fn terms(&self, members: &[SecretKey], replicas: &[SecretKey]) -> Terms {
         let insurers = insurers_among(members.len());
         let member = |(number, key): (usize, &SecretKey)| MemberTerms {
-            name: format!("m{number}"),
+            name: member_name(number),
             role: match self.roles.len() {
                 0 => if number < insurers { INSURER } else { HOSPITAL }.to_owned(),
                 roles => self.roles[number % roles].clone(),
@@ -106,7 +114,7 @@ impl Topology {
             key: key.public(),
         };
         let replica = |number: usize| ReplicaTerms {
-            operator: format!("m{}", number % members.len()),
+            operator: member_name(number % members.len()),
             key: replicas[number].public(),
             exchange_key: replicas[number].exchange_key(),
             address: self.shards[number / REPLICAS].replicas[number % REPLICAS].clone(),

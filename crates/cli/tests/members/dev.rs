@@ -161,3 +161,34 @@ state=void
 ```"#;
     check_text("a rehearsal", example, dir.path(), &[]);
 }
+
+#[test]
+fn a_misspelt_role_is_refused_in_a_new_cluster_and_in_a_change() {
+    let dir = tempfile::tempdir().unwrap();
+    let example = r#"```console
+$ cat > t.toml <<'END'
+[[tables]]
+pattern = "fund/{owner}"
+kind = "zero-sum"
+group = ["owner"]
+read = ["shipper", "carrier", "{owner}"]
+write = ["{owner}"]
+credit = { shipper = 100, m5 = 200 }
+END
+$ dev() { ledgerline dev --shards 1 --members 6 --tables "$@"; }
+$ dev t.toml
+error: t.toml: "shipper", in table fund/{owner}, is not one of the roles: insurer, hospital
+$ dev t.toml --roles shipper,carier
+error: t.toml: "carrier", in table fund/{owner}, is not one of the roles: shipper, carier
+$ sed s/m5/m6/ t.toml > slip.toml; dev slip.toml --roles shipper,carrier
+error: slip.toml: "m6", in table fund/{owner}, is not one of the roles: shipper, carrier
+$ test -e cluster || echo nothing was made
+nothing was made
+$ ledgerline dev --shards 1 --members 6 --tables t.toml --roles shipper,carrier > log 2>&1 &
+$ until grep -Eqs 'is ready|^error' log; do sleep 0.2; done; kill $!; wait; grep -c 'is ready' log
+1
+$ sed s/carrier/carier/ t.toml > slip.toml; dev slip.toml
+error: slip.toml: "carier", in table fund/{owner}, is not one of the roles: carrier, shipper
+```"#;
+    check_text("a slip in a role", example, dir.path(), &[]);
+}

@@ -113,13 +113,14 @@ pub fn read(
         let roles = outline.roles.clone().unwrap_or_else(|| application.roles());
         let terms =
             outline.into_terms(path.parent().unwrap_or(path), founded, current, application)?;
-        check_roles(&terms, &roles).map(|()| terms)
+        check_roles(roles_named_in(&terms), &roles).map(|()| terms)
     };
     read().with_context(|| path.display().to_string())
 }
 
-fn check_roles(terms: &Terms, roles: &[String]) -> anyhow::Result<()> {
-    for (role, place) in roles_named_in(terms) {
+/// Fails unless each of the roles that are `named` is listed.
+pub fn check_roles(named: Vec<(&str, String)>, roles: &[String]) -> anyhow::Result<()> {
+    for (role, place) in named {
         let is_listed = roles.iter().any(|listed| listed == role);
         ensure!(is_listed, "\"{role}\", in {place}, is not one of the roles: {}", roles.join(", "));
     }
@@ -128,14 +129,22 @@ fn check_roles(terms: &Terms, roles: &[String]) -> anyhow::Result<()> {
 
 /// Each with where it is named.
 pub fn roles_named_in(terms: &Terms) -> Vec<(&str, String)> {
-    let members = terms.members.iter();
-    let mut named = Vec::from_iter(members.map(|it| (&*it.role, format!("member {}", it.name))));
-    for table in &terms.tables {
+    let members = terms.members.iter().map(|it| (&*it.role, format!("member {}", it.name)));
+    let is_member = |name: &str| terms.members.iter().any(|member| member.name == name);
+    members.chain(roles_granted_in(&terms.tables, is_member)).collect()
+}
+
+/// The same for tables alone. Credit goes to a role or to a member.
+pub fn roles_granted_in(
+    tables: &[TableTerms],
+    is_member: impl Fn(&str) -> bool,
+) -> Vec<(&str, String)> {
+    let mut named = Vec::new();
+    for table in tables {
         let grants =
             [&table.read, &table.look_up, &table.write, &table.create].into_iter().flatten();
         let words = grants.flat_map(|grant| grant.split_whitespace());
         let granted = words.filter(|word| *word != "anyone" && !word.starts_with('{'));
-        let is_member = |name: &str| terms.members.iter().any(|member| member.name == name);
         let credited = table.credit.keys().map(String::as_str).filter(|name| !is_member(name));
         named
             .extend(granted.chain(credited).map(|role| (role, format!("table {}", table.pattern))));
