@@ -146,8 +146,17 @@ impl Default for Gate {
 }
 
 impl Gate {
+    pub fn is_in_use(&self) -> bool {
+        self.used > 0
+    }
+
     pub fn is_stalled(&self, now: Timestamp) -> bool {
-        self.used > 0 && now.since(self.silent_since) >= RECENT
+        self.is_in_use() && now.since(self.silent_since) >= RECENT
+    }
+
+    /// No answer could have been heard for this `length` of time.
+    pub fn excuse_silence(&mut self, length: Duration, now: Timestamp) {
+        self.silent_since = self.silent_since.min(now - length) + length;
     }
 
     /// It is full from 1 on. A shard that has stalled gets two requests, in case the first alone is stuck.

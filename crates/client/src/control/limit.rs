@@ -3,6 +3,8 @@
 //! Each read, check and commit of a transaction needs a permit from the [`Gate`] of each of its shards. One
 //! that finds a gate full waits in line, and is shed if it waits too long. So only what was never sent is
 //! shed, and what is sent meets queues that are short enough for it to finish.
+//!
+//! Time for which the client itself [stood still](Limit::note_absence) is never held against a shard.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -55,6 +57,8 @@ pub struct Demand {
 pub struct Permit {
     trip: Trip,
     sent_at: Timestamp,
+    /// What [`Limit::absent`] was then.
+    absent: Duration,
     weights: SmallVec<[(ShardId, u32); 3]>,
 }
 
@@ -170,13 +174,15 @@ pub struct Limit<T> {
     requests: u64,
     /// The call that last got a permit.
     admitted: Option<u64>,
+    /// For how long the client has stood still, in all.
+    absent: Duration,
 }
 
 impl<T> Limit<T> {
     pub fn new(shards: usize) -> Limit<T> {
-        let (waiters, expiries, ready, requests, admitted) = Default::default();
+        let (waiters, expiries, ready, requests, admitted, absent) = Default::default();
         let shards = vec![Shard::default(); shards];
-        Limit { shards, waiters, expiries, ready, requests, admitted }
+        Limit { shards, waiters, expiries, ready, requests, admitted, absent }
     }
 
     fn shard(&mut self, shard: ShardId) -> &mut Shard {
@@ -238,7 +244,8 @@ impl<T> Limit<T> {
         }
         let weight = 1 + (demand.bytes / BYTES_PER_WEIGHT) as u32;
         let weights = shards.map(|it| (it, self.shard(it).gate.take(weight, now))).collect();
-        self.ready.push_back((request, Ok(Permit { trip: demand.trip, sent_at: now, weights })));
+        let permit = Permit { trip: demand.trip, sent_at: now, absent: self.absent, weights };
+        self.ready.push_back((request, Ok(permit)));
         if demand.stage != Stage::New {
             return;
         }
@@ -285,6 +292,24 @@ impl<T> Limit<T> {
         self.expiries.first().map_or(Timestamp::NEVER, |(until, _)| *until)
     }
 
+    /// Whether any request counts against a window.
+    pub fn is_in_use(&self) -> bool {
+        self.shards.iter().any(|it| it.gate.is_in_use())
+    }
+
+    /// The client has not run for the last `length` of time, so it could neither send nor hear. A request whose wait
+    /// has run out meanwhile may wait on, for as long as its call can still send it.
+    pub fn note_absence(&mut self, length: Duration, now: Timestamp) {
+        self.absent += length;
+        self.shards.iter_mut().for_each(|it| it.gate.excuse_silence(length, now));
+        let expired = Vec::from_iter(self.expiries.extract_if(..=(now, LAST), |_| true));
+        for (_, id) in expired {
+            let waiter = self.waiters.get_mut(&id).expect("it is in line");
+            waiter.until = waiter.demand.send_by;
+            self.expiries.insert((waiter.until, id));
+        }
+    }
+
     pub fn is_stalled(&mut self, shard: ShardId, now: Timestamp) -> bool {
         self.shard(shard).gate.is_stalled(now)
     }
@@ -298,15 +323,17 @@ impl<T> Limit<T> {
 
     /// Takes back a permit. If its request was sent, the windows of its shards follow the `feedback`.
     pub fn finish(&mut self, permit: Permit, feedback: Option<Feedback>, now: Timestamp) {
+        let absent = self.absent - permit.absent;
+        let took = now.since(permit.sent_at).saturating_sub(absent);
         for (shard, weight) in permit.weights {
             let gate = &mut self.shard(shard).gate;
             if let Some(Feedback { done, reported, lag }) = feedback {
-                let (took, reported) = (now.since(permit.sent_at), reported(shard));
+                let reported = reported(shard);
                 // A liar can bring about later rounds, so their time says nothing.
                 if !matches!(done, Done::Committed { fast: false, .. }) {
                     gate.time(permit.trip, took, reported.is_some(), now);
                 }
-                let growth = match is_lost(done, took) {
+                let growth = match is_lost(done, took, absent) {
                     true => gate.lose(now),
                     false => gate.growth(reported, lag, now),
                 };
@@ -317,13 +344,14 @@ impl<T> Limit<T> {
     }
 }
 
-/// Whether a transaction came to nothing for load or for lateness. A conflict says nothing of those.
-fn is_lost(done: &Done, took: Duration) -> bool {
+/// Whether a transaction came to nothing for load or for lateness. A conflict says nothing of those, and nor does
+/// lateness that the client's own absence explains.
+fn is_lost(done: &Done, took: Duration, absent: Duration) -> bool {
     use Reason::{Abandoned, Closed, Throttled};
     match done {
-        Done::Aborted { reason: Some(reason), .. } => {
-            matches!(reason, Throttled | Closed | Abandoned)
-        }
+        Done::Aborted { reason: Some(Throttled), .. } => true,
+        _ if absent > took => false,
+        Done::Aborted { reason: Some(reason), .. } => matches!(reason, Closed | Abandoned),
         Done::Aborted { reason: None, .. } | Done::Unknown { .. } => took > RACE_ENDS_IN,
         _ => false,
     }

@@ -50,6 +50,9 @@ const OUTCOME_PATIENCE: u32 = 6;
 /// In less time it would seldom find one.
 const LEAST_PATIENCE: Duration = Duration::from_millis(16);
 
+/// While a window is in use, a driver runs at least this often. So a longer gap shows that it was kept from running.
+const HEARTBEAT: Duration = Duration::from_millis(50);
+
 /// Tokio cannot time a shorter one.
 const SHORTEST_REST: Duration = Duration::from_millis(1);
 
@@ -138,8 +141,9 @@ pub(super) struct Driver {
     limit: Limit<Job>,
     shipping: HashMap<Tag, Shipping>,
     running: HashMap<Tag, Running>,
-    /// How late callers have lately been in taking their results.
-    lag: Duration,
+    /// How late callers were in taking their results, the last two times. The lesser counts, since one stall is no queue.
+    lags: [Duration; 2],
+    ran_at: Timestamp,
     /// Why each replica that is not connected turned us away, if it did.
     rejections: BTreeMap<ReplicaId, Rejection>,
     events: Vec<Event>,
@@ -170,7 +174,8 @@ impl Driver {
             limit: Limit::new(charter.shards().len()),
             shipping: HashMap::default(),
             running: HashMap::default(),
-            lag: Duration::ZERO,
+            lags: Default::default(),
+            ran_at: now(),
             rejections: BTreeMap::new(),
             events: Vec::new(),
             gauges: gauges.clone(),
@@ -228,11 +233,23 @@ impl Driver {
     }
 
     fn next_wake(&self) -> Option<Instant> {
-        let session = self.session.next_wake().min(self.limit.next_wake());
+        let session = self.session.next_wake().min(self.limit.next_wake()).min(self.next_beat());
         let session = Some(session).filter(|wake| *wake != Timestamp::NEVER);
         let session = session.map(|wake| Instant::now() + wake.since(now()));
         let endpoint = self.endpoint.get_ref().next_wake().map(Instant::from_std);
         session.into_iter().chain(endpoint).min()
+    }
+
+    fn next_beat(&self) -> Timestamp {
+        if self.limit.is_in_use() { self.ran_at + HEARTBEAT } else { Timestamp::NEVER }
+    }
+
+    /// Tells the limit for how long this driver has been kept from running, if at all.
+    fn check_in(&mut self, now: Timestamp) {
+        let absence = now.since(std::mem::replace(&mut self.ran_at, now) + HEARTBEAT);
+        if !absence.is_zero() {
+            self.limit.note_absence(absence, now);
+        }
     }
 
     fn keep_to_charter(&mut self) -> io::Result<()> {
@@ -281,6 +298,7 @@ impl Driver {
         commands.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
         self.session.correct_clock(self.clock.offset());
         let began = now();
+        self.check_in(began);
         self.session.note_time(began);
         for command in commands.drain(..) {
             match command {
@@ -291,6 +309,7 @@ impl Driver {
         }
         self.admit(began);
         let now = now();
+        self.check_in(now);
         let step = self.session.step(now, &mut self.verifier);
         self.gauges.last_tag.store(self.session.last_tag(), Ordering::SeqCst);
         self.gauges.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
@@ -302,7 +321,7 @@ impl Driver {
         }
         let lag_us = self.gauges.lag_us.swap(u64::MAX, Ordering::Relaxed);
         if lag_us != u64::MAX {
-            self.lag = Duration::from_micros(lag_us);
+            self.lags = [self.lags[1], Duration::from_micros(lag_us)];
         }
         let has_results = !step.done.is_empty();
         step.done.into_iter().for_each(|(tag, done)| self.report(tag, done, now));
@@ -390,7 +409,8 @@ impl Driver {
         let met_outage = |shard| self.session.has_lacked_quorum(shard, permit.sent_at());
         let done = done.filter(|_| !permit.shards().any(met_outage));
         let reported = &|shard| self.session.queue_delay(shard, now);
-        self.limit.finish(permit, done.map(|done| Feedback { done, reported, lag: self.lag }), now);
+        let lag = self.lags[0].min(self.lags[1]);
+        self.limit.finish(permit, done.map(|done| Feedback { done, reported, lag }), now);
     }
 
     fn send(&mut self, requests: Vec<(ReplicaId, Request)>) {
@@ -523,6 +543,16 @@ mod tests {
         let (mut driver, [_first, mut second]) = full_driver(read);
         driver.admit(now() + LONG);
         assert_eq!(second.try_recv().unwrap().done, Err(Outage::TimedOut.into()));
+    }
+
+    #[tokio::test]
+    async fn a_driver_keeps_a_beat_while_a_window_is_in_use_and_so_knows_when_it_stood_still() {
+        let (mut driver, _callers) = full_driver(read);
+        assert_eq!(driver.next_beat(), driver.ran_at + HEARTBEAT);
+        let later = driver.ran_at + LONG / 2;
+        assert!(driver.is_stuck(ShardId(0), later));
+        driver.check_in(later);
+        assert!(!driver.is_stuck(ShardId(0), later));
     }
 
     /// The replicas say that they are keeping the first task.

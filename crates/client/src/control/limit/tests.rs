@@ -69,6 +69,13 @@ impl Bench {
         }
     }
 
+    /// The same, while the client stands still.
+    fn stop_for(&mut self, milliseconds: u64) {
+        self.now = self.now + ms(milliseconds);
+        self.limit.note_absence(ms(milliseconds), self.now);
+        self.pass(0);
+    }
+
     /// Ends the oldest request in flight, and returns its call.
     fn end(&mut self, done: Option<Done>) -> u64 {
         let (call, permit) = self.sent.pop_front().unwrap();
@@ -347,6 +354,48 @@ fn a_shard_on_a_busy_host_has_nothing_shed() {
 #[test]
 fn nor_has_one_on_a_busier_host() {
     assert_eq!(shed_on_a_busy_host([300, 700, 400, 500]), 0, "bug 171: calls are shed");
+}
+
+#[test]
+fn a_client_that_stood_still_takes_that_for_no_queue_and_no_loss_unless_it_was_throttled() {
+    let aborted = |reason| Done::Aborted { reason, refusal: None, is_contested: false };
+    let [unexplained, closed, throttled] =
+        [None, Some(Reason::Closed), Some(Reason::Throttled)].map(aborted);
+    let sent_next = [SAVED, unexplained, closed, throttled].map(|done| {
+        let mut bench = Bench::new();
+        (0..FULL).for_each(|_| _ = bench.call(&[0]));
+        bench.stop_for(2_000);
+        assert!(!bench.limit.is_stalled(ShardId(0), bench.now));
+        (0..FULL).for_each(|_| _ = bench.end(Some(done.clone())));
+        let decide_by = bench.now + ms(1_500);
+        (0..100).for_each(|_| _ = bench.call_with(&[0], |it| it.decide_by = decide_by));
+        (bench.sent.len(), bench.shed.len())
+    });
+    assert_eq!(sent_next, [(64, 0), (64, 0), (64, 0), (16, 0)]);
+}
+
+#[test]
+fn what_a_shard_takes_beside_such_a_stop_still_counts() {
+    let mut bench = Bench::new();
+    (0..FULL).for_each(|_| _ = bench.call(&[0]));
+    bench.pass(500);
+    bench.stop_for(500);
+    bench.pass(500);
+    assert!(bench.limit.is_stalled(ShardId(0), bench.now));
+    (0..FULL).for_each(|_| bench.answer());
+    (0..FULL).for_each(|_| _ = bench.call(&[0]));
+    assert_eq!(bench.sent.len(), FULL / 2);
+}
+
+#[test]
+fn a_wait_that_runs_out_in_such_a_stop_goes_on_until_the_time_for_sending_is_over() {
+    let mut bench = Bench::overloaded();
+    let [first, second] = [(); 2].map(|()| bench.call(&[0]));
+    bench.stop_for(2_500);
+    bench.end(None);
+    assert!(bench.is_sent(first) && bench.shed.is_empty());
+    bench.stop_for(500);
+    assert_eq!(bench.shed, [second]);
 }
 
 #[test]
