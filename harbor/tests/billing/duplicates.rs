@@ -1,9 +1,10 @@
 //! An insurer pays a service once, whatever numbers and forms it comes under.
 
 use futures::future::join_all;
+use ledgerline_client::Level;
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{Adjudicate, ClaimId, Error, Operation, claims_tables};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::desk::{Desk, file, resource, scan};
 use crate::common::changes::amend;
@@ -103,6 +104,22 @@ async fn an_older_charter_has_the_check_and_its_rulings_count_after_the_amendmen
     amend(&desk.cluster, |terms| terms.tables = tables.clone()).await;
     desk.upgrade();
     assert_eq!(hold_on(&desk, &typed(&desk, 6, &["73721"])), repeats(1, &key(4)));
+}
+
+/// The insurer has run the upgrade step, and then gone back to a program that leaves no keys.
+#[tokio::test]
+async fn an_older_programs_rulings_count_until_the_level_stops_it() {
+    let desk = Desk::open_under(&Plan { level: Some(Level::SECOND), ..harbor_plan(1, 8) });
+    desk.upgrade();
+    let first = typed(&desk, 1, &["73721"]);
+    assert_eq!(hold_on(&desk, &first), None);
+    let left: Value = desk.said("scan service/r0/W1001/m0/ --json").parse().unwrap();
+    desk.said(&format!("txn delete {}", left["key"].as_str().unwrap()));
+
+    let copy = typed(&desk, 2, &["73721"]);
+    assert_eq!(hold_on(&desk, &copy), repeats(1, &first));
+    amend(&desk.cluster, |terms| terms.level = Level::THIRD).await;
+    assert_eq!(hold_on(&desk, &copy), repeats(1, &first));
 }
 
 #[tokio::test(flavor = "multi_thread")]

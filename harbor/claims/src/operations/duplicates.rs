@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::secrecy::PrivateKey;
-use ledgerline_client::{Key, Level, Transaction, Value, Vault, VaultError, limits};
+use ledgerline_client::{Charter, Key, Level, Transaction, Value, Vault, VaultError, limits};
 use ledgerline_x12::{Room, share_a_night};
 use sha2::{Digest, Sha256};
 
@@ -199,6 +199,19 @@ fn keyed_since(transaction: &Transaction) -> Option<SystemTime> {
     Some(since.max(transaction.vault().remembers_since()))
 }
 
+/// The first day of care whose every ruling has left its keys, if this release's have `since` then. An earlier release
+/// leaves none, and only level 3 stops its programs: until then a member may keep one, or go back to one.
+fn first_keyed_day(charter: &Charter, since: SystemTime) -> Day {
+    let Some(raised) = charter.chain().take_while(|it| it.level() >= Level::THIRD).last() else {
+        return Day::LAST;
+    };
+    let since = since.max(raised.begins().date());
+    match charter.chain().any(|it| it.begins().date() < since) {
+        true => unbilled_at(since),
+        false => Day::FIRST,
+    }
+}
+
 /// The first day whose care cannot have been billed by this time.
 fn unbilled_at(time: SystemTime) -> Day {
     Day::of(time + DAY).next()
@@ -309,15 +322,11 @@ impl Duplicates {
             Ok::<_, Error>((key, Vec::from_iter(numbers.copied().map(u64::from_be_bytes))))
         };
         let lists = try_join_all(keys.into_iter().map(read)).await?.into_iter().collect();
-        let founded =
-            charter.chain().last().map_or(SystemTime::UNIX_EPOCH, |it| it.begins().date());
         let listed_from =
             if !doubts.is_empty() || !has_one_secret || id.coverage().aliases(vault).len() > 1 {
                 Day::LAST
-            } else if since > founded {
-                unbilled_at(since)
             } else {
-                Day::FIRST
+                first_keyed_day(charter, since)
             };
         Ok((Duplicates { doubts, lists }, listed_from))
     }
@@ -377,7 +386,7 @@ async fn search(
 }
 
 /// An earlier release leaves no keys. Most of its rulings are of days that a ruling searches for, but not those on care
-/// in the future, nor those that an older program has made since the amendment.
+/// in the future.
 pub(crate) const SERVICES: Pass = Pass {
     name: "services",
     role: INSURER,
