@@ -23,16 +23,21 @@ pub struct Keyring {
     pub holds: BTreeSet<String>,
 }
 
-/// What no rotation or erasure takes away. Every release passes over fields here that it does not know.
+/// How the name of a [parts secret](Keyring::parts_secrets) begins in [`Lasting::given`]. No member's name has a space.
+const PARTS: &str = "parts ";
+
+/// What no rotation or erasure takes away.
+///
+/// A release drops the fields here that it does not know, and a member may go back to the last one. So a new field must
+/// hold nothing that cannot be had again.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Lasting {
     #[serde(flatten)]
     pub names: Names,
-    /// Other members' pseudonym keys, where they have given back one that the ledger does not give.
+    /// Other members' pseudonym keys, where they have given back one that the ledger does not give. The
+    /// [parts secrets](Keyring::parts_secrets) are here too, since the last release keeps whatever this holds.
     pub given: BTreeMap<String, Pseudonyms>,
-    /// The secrets with which its gateways encrypt a transaction's parts, of each key file that it has seen.
-    pub parts: Vec<Secret>,
     /// A copy of the ledger's, since a lost shard can take some of that.
     pub history: Vec<Revision>,
     /// The last edition that may have brought back keys which were gone.
@@ -101,14 +106,18 @@ impl Keyring {
         self.lasting.as_ref()?.given.get(owner)
     }
 
-    /// See [`Lasting::parts`].
+    /// The secrets with which its gateways encrypt a transaction's parts, of each key file that it has seen.
     pub fn parts_secrets(&self) -> impl Iterator<Item = &[u8; 32]> {
-        self.lasting.iter().flat_map(|it| &it.parts).map(Secret::expose)
+        let given = self.lasting.iter().flat_map(|it| &it.given);
+        given.filter(|(name, _)| name.starts_with(PARTS)).map(|(_, it)| it.0.expose())
     }
 
     pub fn keep_parts_secret(&mut self, secret: &[u8; 32]) {
         if self.parts_secrets().all(|it| it != secret) {
-            self.lasting_mut().parts.extend(Secret::from_bytes(secret));
+            let name = format!("{PARTS}{}", self.parts_secrets().count());
+            self.lasting_mut()
+                .given
+                .extend(Secret::from_bytes(secret).map(|it| (name, Pseudonyms(it))));
         }
     }
 

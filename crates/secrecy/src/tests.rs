@@ -231,3 +231,18 @@ fn a_lost_key_that_begins_as_another_does_hides_none_of_its_bodies() {
     keyring.forget(&[real].into(), alder.key_of(here, &body, Level::Record));
     assert_eq!(Keys::new(&secret(102), keyring).open(here, &body), Ok(b"x".into()));
 }
+
+#[test]
+fn release_0_3_keeps_the_parts_secrets_of_a_keyring_that_it_changes() {
+    const KNOWN: &str = "pseudonyms private others lists_all has_first other_pseudonyms used remembers_since \
+                         given history recovered_in lost erased";
+    let mut keyring = Keyring::new("m0");
+    [1, 2, 1].iter().for_each(|it| keyring.keep_parts_secret(&[*it; 32]));
+    keyring.lasting_mut().given.insert("m1".into(), Pseudonyms(secret(3)));
+
+    let mut file = serde_json::to_value(&keyring).unwrap();
+    let lasting = file["lasting"].as_object_mut().unwrap();
+    lasting.retain(|field, _| KNOWN.split(' ').any(|it| it == field));
+    let changed: Keyring = serde_json::from_str(&file.to_string()).unwrap();
+    assert_eq!(Vec::from_iter(changed.parts_secrets()), [&[1; 32], &[2; 32]]);
+}
