@@ -550,3 +550,7 @@ likely to meet.
 - [571. A read of a cold counter took three readers in turn](571-three-readers-for-a-counter.md)
 - [710. `dev --tables` accepted a misspelt role](710-misspelt-role-in-a-trial.md)
 - [711. Without Harbor's tables, `mirror` did not say what was wrong](711-mirror-without-harbor.md)
+- [740. After going back to the last release, a service was paid twice](740-rulings-after-going-back.md)
+- [741. After going back, a hospital's claims were not compared with those to other insurers](741-claims-after-going-back.md)
+- [742. The last release dropped the secrets for older parts from a keyring](742-parts-secrets-dropped.md)
+- [743. A payment of a stored ruling needed the keyring, and no page said so](743-paying-needs-the-keyring.md)
