@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use ledgerline_protocol::{Charter, Entry, Key, KeyRange, Target, Timestamp, Value};
+use ledgerline_protocol::{Charter, Entry, Key, KeyRange, Target, Timestamp, Value, Violation};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::idempotency::Idempotency;
@@ -205,13 +205,15 @@ impl View {
                 return;
             }
             std::mem::swap(rw_set, &mut self.rw_set());
-            let read = try_join_all(unread.into_iter().map(|key| self.entry(key))).await;
+            let read = async |key| match self.entry(key).await {
+                // If it may not read that, it most likely may not write this: the better error. The rest are still
+                // read, since one that could have been read, and was not, has the call run again.
+                Err(Error::Denied(Violation::MayNotRead)) => Ok(()),
+                read => read.map(drop),
+            };
+            let read = try_join_all(unread.into_iter().map(read)).await;
             std::mem::swap(rw_set, &mut self.rw_set());
-            match read {
-                // If it may not read that, it most likely may not write this: the better error.
-                Ok(_) | Err(Error::Denied(_)) => {}
-                Err(error) => _ = rw_set.failed_write.get_or_insert(error),
-            }
+            rw_set.failed_write = rw_set.failed_write.take().or(read.err());
         }
     }
 

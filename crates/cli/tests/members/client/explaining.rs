@@ -1,6 +1,9 @@
 //! A conflict or a denial is put down to its key.
 
-use ledgerline_client::{Culprit, Explanation, KeyRange, Violation};
+use ledgerline_client::{
+    Culprit, Explanation, FreezeOptions, KeyRange, Revocation, Violation, freeze,
+};
+use ledgerline_protocol::MemberId;
 
 use super::*;
 
@@ -96,4 +99,38 @@ async fn a_conflict_names_the_key_or_the_range_that_kept_changing() {
     };
     assert_eq!(race("rec/r0/g/hot").await, (Error::Conflict, "at rec/r0/g/hot".into()));
     assert_eq!(race("rec/r0/ward/bed").await, (Error::Conflict, "at rec/r0/ward/".into()));
+}
+
+/// A write of a pass consults the old pass, and a door that only its owner may read.
+const PASSES: &str = r#"
+[[tables]]
+pattern = "door/{owner}"
+kind = "record"
+group = ["owner"]
+read = ["{owner}"]
+write = ["{owner}"]
+
+[[tables]]
+pattern = "pass/{owner}"
+kind = "record"
+group = ["owner"]
+read = ["anyone"]
+write = ["anyone"]
+fields = { until = "number" }
+consults = { door = "door/{owner}" }
+rules = { "it is new" = "not exists old and not exists door", "it is in time" = "now < until" }
+"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_whose_rules_cannot_be_read_for_is_denied_for_its_true_cause_and_is_no_conflict() {
+    let cluster = TestCluster::start(&with_tables(1, PASSES));
+    let client = cluster.client(0).await;
+    let issue = async |key: &str| {
+        write(&client, patient(), |it| it.put(key, "until=99999999999")).await.err()
+    };
+    assert_eq!(issue("pass/m1").await, Some(Violation::Unquoted.into()));
+    let revocation = Revocation::of(cluster.member_key(MemberId(0)));
+    let frozen = freeze(cluster.charter(), revocation, FreezeOptions { timeout: PATIENCE });
+    assert_eq!(frozen.unwrap().lacking().count(), 0);
+    assert_eq!(issue("pass/m0").await, Some(Violation::Frozen.into()));
 }

@@ -1,0 +1,1 @@
+# The promises of 0.4.0, checked from outside
