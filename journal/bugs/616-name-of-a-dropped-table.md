@@ -7,6 +7,6 @@ grants would have had it delete the user's rows.
 **Cause.** The mirror asked only whether anything had the name that it had stored.
 
 **Fix.** It asks whether that table has the column `_key`. If not, the name counts as taken, and the records are loaded
-under another. A user's table that has such a column still passes for the mirror's.
+under another. [Bug 721](721-extract-passes-for-the-mirror.md) made that stricter.
 
 **Test.** `a_table_that_takes_the_name_of_a_dropped_one_is_left_alone`.

@@ -214,17 +214,27 @@ impl Connection {
         self.texts(query, &[]).await
     }
 
-    /// There are none if there is no such table, where it would create one.
-    pub(crate) async fn columns_of(&mut self, table: &str) -> Result<Vec<String>, Error> {
+    /// There are none if there is no such table where it would create one, or if `key` is not in its primary key.
+    pub(crate) async fn columns_of(
+        &mut self,
+        table: &str,
+        key: &str,
+    ) -> Result<Vec<String>, Error> {
         let query = match self.driver {
-            Driver::Sqlite(_) => "SELECT name FROM pragma_table_info($1)",
+            Driver::Sqlite(_) => {
+                "SELECT name FROM pragma_table_info($1)
+                 WHERE $2 IN (SELECT name FROM pragma_table_info($1) WHERE pk > 0)"
+            }
             Driver::Postgres(_) => {
                 "SELECT CAST(attname AS TEXT) FROM pg_attribute JOIN pg_class ON attrelid = pg_class.oid
                  JOIN pg_namespace ON relnamespace = pg_namespace.oid
-                 WHERE nspname = current_schema() AND CAST(relname AS TEXT) = $1"
+                 WHERE nspname = current_schema() AND CAST(relname AS TEXT) = $1 AND $2 IN (
+                     SELECT CAST(keyed.attname AS TEXT) FROM pg_index JOIN pg_attribute AS keyed
+                     ON keyed.attrelid = indrelid AND keyed.attnum = ANY(indkey)
+                     WHERE indrelid = pg_class.oid AND indisprimary)"
             }
         };
-        self.texts(query, &[table]).await
+        self.texts(query, &[table, key]).await
     }
 
     pub async fn run(&mut self, statements: &str) -> Result<(), Error> {

@@ -171,8 +171,10 @@ impl Columns {
     }
 
     /// Whether the SQL table is still there. Its user may have dropped it, and given the name to a table of its own.
+    /// One that was made from a query of it can have all of its columns, but has no primary key.
     pub async fn exist(&self, connection: &mut Connection) -> Result<bool, Error> {
-        Ok(connection.columns_of(&self.sql_name).await?.iter().any(|it| it == KEY))
+        let found = connection.columns_of(&self.sql_name, KEY).await?;
+        Ok(self.columns.iter().all(|it| found.contains(&it.name)))
     }
 
     /// Adds a column for each field that an amendment has added. No earlier record has that field.

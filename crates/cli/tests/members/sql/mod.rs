@@ -162,6 +162,28 @@ async fn a_table_that_takes_the_name_of_a_dropped_one_is_left_alone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn so_is_one_that_was_made_from_the_dropped_one_or_has_only_its_key() {
+    let (cluster, postgres) = (TestCluster::start(&plan(1, AWKWARD)), Postgres::start());
+    let databases = both(&cluster, &postgres);
+    put(&cluster.client(0).await, "taken/1", "x").await;
+    catch_up(&cluster, &databases, "--table taken");
+    let lookalikes = [
+        ("taken", "AS SELECT * FROM taken WHERE id = '2'", "ledgerline_taken"),
+        ("ledgerline_taken", "(_key TEXT PRIMARY KEY)", "ledgerline_taken_2"),
+    ];
+    for (old, shape, new) in lookalikes {
+        let own =
+            format!("CREATE TABLE own {shape}; DROP TABLE {old}; ALTER TABLE own RENAME TO {old}");
+        assert_rows(&databases, &own, &[]);
+        catch_up(&cluster, &databases, "--table taken");
+        let sql = format!(
+            "SELECT sql_name, id, (SELECT COUNT(*) FROM {old}) FROM ledgerline_tables, {new}"
+        );
+        assert_rows(&databases, &sql, &[&format!("{new}|1|0")]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn what_cannot_be_mirrored_is_refused_and_changes_nothing() {
     let cluster = TestCluster::at_level(&plan(1, AWKWARD), Level::SECOND);
     let file = cluster.dir().join("mirror.db");
