@@ -24,6 +24,8 @@ pub(super) struct ReplyTimes(BTreeMap<ReplicaId, Times>);
 struct Times {
     awaited: BTreeMap<Subject, Instant>,
     longest: Duration,
+    /// Whether it has sent any reply at all, timed or not.
+    has_spoken: bool,
 }
 
 impl ReplyTimes {
@@ -41,19 +43,22 @@ impl ReplyTimes {
 
     /// Any word on a request counts, since a wait for a key is not the replica's doing.
     pub fn heard(&mut self, from: ReplicaId, reply: &Reply, now: Instant) {
-        if let Some(times) = self.0.get_mut(&from)
-            && let Some(sent) = reply.subject().and_then(|it| times.awaited.remove(&it))
-        {
+        let times = self.0.entry(from).or_default();
+        times.has_spoken = true;
+        if let Some(sent) = reply.subject().and_then(|it| times.awaited.remove(&it)) {
             times.longest = times.longest.max(now - sent);
         }
     }
 
+    /// A quorum leaves two that were asked together, and have been silent equally long. If one has never spoken, it is that one.
     pub fn slowest(&self, now: Instant) -> Option<ReplyTime> {
-        let of_each = self.0.iter().map(|(&replica, Times { awaited, longest })| {
+        let of_each = self.0.iter().map(|(&replica, Times { awaited, longest, has_spoken })| {
             let silent = awaited.values().map(|sent| now - *sent).max().unwrap_or_default();
-            ReplyTime { replica, took: silent.max(*longest), has_answered: silent <= *longest }
+            let (took, has_answered) = (silent.max(*longest), silent <= *longest);
+            (ReplyTime { replica, took, has_answered }, !has_spoken)
         });
-        of_each.max_by_key(|it| it.took)
+        let timed = of_each.filter(|(it, _)| !it.took.is_zero());
+        timed.max_by_key(|(it, is_mute)| (it.took, *is_mute)).map(|(it, _)| it)
     }
 }
 
@@ -78,5 +83,19 @@ mod tests {
         };
         assert_eq!([answer(0, 3), answer(0, 4)], [(replica(0, 1), 50, false); 2]);
         assert_eq!(answer(1, 9), (replica(0, 1), 9, true));
+    }
+
+    #[test]
+    fn of_two_that_are_equally_late_the_one_that_has_never_spoken_is_named() {
+        for (mute, spoken) in [(0, 1), (1, 0)] {
+            let (mut times, began) = (ReplyTimes::default(), Instant::now());
+            times.heard(replica(0, spoken), &Reply::Parked { tag: 6 }, began);
+            assert_eq!(times.slowest(began), None);
+            let query = Query { target: Target::Key("a".into()), at: None };
+            let read = Request::Read { tag: 7, query, full: true };
+            (0..2).for_each(|seat| times.sent(replica(0, seat), &read, began));
+            let slowest = times.slowest(began + Duration::from_millis(5)).unwrap();
+            assert_eq!(slowest.replica, replica(0, mute));
+        }
     }
 }

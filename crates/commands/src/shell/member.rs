@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use ledgerline_client::{
-    Charter, Client, Epoch, Error, FileError, Key, Options, SecretKey, ShardId, Timestamp,
-    Violation, read_charter, read_key,
+    Charter, Client, Epoch, Error, Explanation, FileError, Key, Options, SecretKey, ShardId,
+    Timestamp, Violation, read_charter, read_key,
 };
 
 use crate::application::Application;
@@ -81,6 +81,10 @@ impl Membership {
     }
 }
 
+fn table_of(key: &str) -> &str {
+    key.split('/').next().unwrap_or_default()
+}
+
 fn advised(error: FileError, advice: &str) -> Failure {
     Failure::other(error.to_string()).advise(advice)
 }
@@ -144,7 +148,7 @@ impl Member {
         Ok(epochs.into_iter().min().unwrap_or_default())
     }
 
-    /// If the error is a denial, adds the rules of the tables that `keys` are in.
+    /// If the error is a denial, adds the rules of the tables that `keys` are in, or of those among them that it blames.
     pub fn explain<'a>(
         &self,
         error: impl Into<anyhow::Error>,
@@ -152,7 +156,15 @@ impl Member {
     ) -> anyhow::Error {
         let error = error.into();
         match error.downcast_ref::<Error>() {
-            Some(Error::Denied(violation)) => {
+            Some(denial @ Error::Denied(violation)) => {
+                let mut keys = Vec::from_iter(keys);
+                let culprit = Explanation::current().and_then(|it| it.culprit(denial));
+                let blamed = culprit.map(|it| it.keys).unwrap_or_default();
+                let is_blamed =
+                    |key: &&str| blamed.iter().any(|it| table_of(it.as_str()) == table_of(key));
+                if keys.iter().any(is_blamed) {
+                    keys.retain(is_blamed);
+                }
                 Failure::of(&error).advise(self.rules(*violation, keys)).into()
             }
             _ => error,
@@ -171,8 +183,7 @@ impl Member {
     }
 
     fn rules<'a>(&self, violation: Violation, keys: impl IntoIterator<Item = &'a str>) -> String {
-        let first_segment = |key: &'a str| key.split('/').next().unwrap_or_default();
-        let named: Vec<&str> = keys.into_iter().map(first_segment).collect();
+        let named: Vec<&str> = keys.into_iter().map(table_of).collect();
         let charter = self.charter().at(self.client.now());
         let tables = &charter.terms().tables;
         let used = tables.iter().filter(|table| {

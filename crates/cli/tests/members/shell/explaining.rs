@@ -10,7 +10,7 @@ use crate::common::replica;
 fn a_denial_names_its_key_and_explain_tells_of_the_attempts_and_of_a_silent_replica() {
     let desk = Desk::new(&Plan::new(1, 8));
     let denied = "txn put rec/r0/g/a 1 add acct/m1/main -1 add acct/m0/main 1 put rec/r0/g/c 3";
-    desk.fails(denied, 5, "may not write that key (at acct/m1/main)\n");
+    desk.fails(denied, 5, "may not write that key (at acct/m1/main)\nacct/{member}/{name} is");
     desk.fails(&format!("{denied} --json"), 5, r#""key":"acct/m1/main""#);
     desk.fails(&format!("{denied} --explain"), 5, "Attempt 1: reading ");
 
