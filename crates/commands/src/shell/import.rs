@@ -214,7 +214,7 @@ impl Import<'_> {
         let (size, is_there) = (Cell::new(1), self.is_there == Some(first));
         let work = |transaction| {
             let most = if is_there { 1 } else { self.batch_lines };
-            size.set(batching::unrelated(lines, most, &member.client));
+            size.set(batching::unrelated(lines, most, &member.client, self.is_loading));
             let batch = &lines[..size.get()];
             let unsaved = if is_there { &[] } else { batch };
             let may_be_repeat = !self.is_new && !marks.are_of_export;

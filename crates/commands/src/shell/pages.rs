@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use ledgerline_client::{Epoch, Error, Expiry, Key, KeyRange, RangeRead, Value};
 
@@ -12,6 +13,9 @@ use super::member::Member;
 
 /// How many stale records are read at once.
 const READS_AT_ONCE: usize = 128;
+
+/// How many prefixes have their first pages read at once. Most groups are small, and each would take a round trip.
+const PREFIXES_AT_ONCE: usize = 32;
 
 /// Stale records that outlast this many snapshots are changing faster than they can be read.
 const MOST_SNAPSHOTS: usize = 10;
@@ -24,6 +28,8 @@ pub struct Pages<'a> {
     done: usize,
     last: Option<Key>,
     epoch: Epoch,
+    /// First pages of the next prefixes, by their places, in the snapshot at `epoch`.
+    ahead: BTreeMap<usize, RangeRead>,
     /// The keys that it has passed, and that have changed since.
     stale: BTreeSet<Key>,
 }
@@ -36,7 +42,8 @@ impl<'a> Pages<'a> {
         epoch: Epoch,
         last: Option<Key>,
     ) -> Self {
-        Pages { member, prefixes, done: 0, last, epoch, stale: BTreeSet::new() }
+        let (ahead, stale) = Default::default();
+        Pages { member, prefixes, done: 0, last, epoch, ahead, stale }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -52,18 +59,14 @@ impl<'a> Pages<'a> {
         &self.stale
     }
 
+    /// With several prefixes, `limit` must be the same each time.
     pub async fn next(&mut self, limit: usize) -> anyhow::Result<Option<RangeRead>> {
         let (member, prefixes) = (self.member, self.prefixes);
         let Some(prefix) = prefixes.get(self.done) else { return Ok(None) };
-        let range = KeyRange { after: self.last.clone(), ..range_under(prefix) };
-        let read = async |epoch| {
-            let snapshot = member.client.snapshot_at(epoch);
-            member.patiently(async || snapshot.read_range(range.clone(), limit).await).await
-        };
-        let page = match read(self.epoch).await {
+        let page = match self.read(limit).await {
             Err(Error::Expired(Expiry::Snapshot)) => {
                 self.move_on().await?;
-                read(self.epoch).await
+                self.read(limit).await
             }
             page => page,
         };
@@ -71,6 +74,25 @@ impl<'a> Pages<'a> {
         self.last = page.rows.last().map(|row| row.key.clone()).or(self.last.take());
         self.done += usize::from(!page.more);
         Ok(Some(page))
+    }
+
+    /// The next page. A later prefix that fails meanwhile is read again in its turn.
+    async fn read(&mut self, limit: usize) -> Result<RangeRead, Error> {
+        if let Some(page) = self.ahead.remove(&self.done) {
+            return Ok(page);
+        }
+        let snapshot = self.member.client.snapshot_at(self.epoch);
+        let read = |place: usize| {
+            let range = KeyRange { after: self.last.clone(), ..range_under(&self.prefixes[place]) };
+            snapshot.read_range(range, limit)
+        };
+        let later = self.done + 1..self.prefixes.len().min(self.done + PREFIXES_AT_ONCE);
+        let later = later.filter(|place| !self.ahead.contains_key(place));
+        let ahead = join_all(later.map(async |place| Some((place, read(place).await.ok()?))));
+        let (page, ahead) =
+            join(self.member.patiently(async || read(self.done).await), ahead).await;
+        self.ahead.extend(ahead.into_iter().flatten());
+        page
     }
 
     /// Goes on in a snapshot of the present.
@@ -84,6 +106,7 @@ impl<'a> Pages<'a> {
             let passed = Vec::from_iter(changed.filter(|key| self.has_passed(key)));
             self.stale.extend(passed);
         }
+        self.ahead.clear();
         self.epoch = epoch;
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 use std::time::Duration;
 
-use ledgerline_client::{Client, Error, KeyRange, ShardId, Transaction};
+use ledgerline_client::{Client, Entry, Error, KeyRange, ShardId, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Hasher, Kind, TableTerms, encode};
 use rustix::process::{Pid, Signal, kill_process};
@@ -237,6 +237,9 @@ fn a_line_that_is_wrong_by_itself_is_not_saved_beside_one_that_makes_up_for_it()
             "line 1: denied",
         ),
         ([create.into(), create.into()], 4, "line 2: not saved"),
+        ([record("once/r0/g/b", "1"), record("once/r0/g/b", "2")], 4, "line 2: not saved"),
+        ([create.replace("once", "rec"), create.replace("once", "rec")], 4, "line 2: not saved"),
+        ([create.replace("once", "rec"), record("rec/r0/g/a", "")], 4, "line 1: not saved"),
         (["{\"key\": \"a\", \"key\": \"b\"}".into(), String::new()], 1, "\"key\" is given twice"),
     ]
     .into_iter()
@@ -251,6 +254,44 @@ fn a_line_that_is_wrong_by_itself_is_not_saved_beside_one_that_makes_up_for_it()
     );
     desk.said("import slips");
     assert_eq!(desk.said("get acct/m7/main"), "6\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_that_put_one_record_share_a_transaction_unless_its_table_judges_each() {
+    let mut plan = Plan::default();
+    let typed = TableTerms::new("typed/{id}", Kind::Record, &["id"]);
+    let fields = [("count".into(), "number".into())].into();
+    plan.tables.push(TableTerms { fields, ..typed.read_by(&["anyone"]).written_by(&["anyone"]) });
+    let desk = Desk::new(&plan);
+
+    let puts = (0..300).map(|it| record(&format!("rec/r0/g/{}", it % 2), &it.to_string()));
+    desk.write("puts", record("rec/r0/g/first", "") + &String::from_iter(puts));
+    assert_eq!(desk.json("import puts")["lines"], 301);
+    let client = desk.cluster.client(0).await;
+    let mut written = Vec::new();
+    for key in ["first", "0", "1"].map(|it| format!("rec/r0/g/{it}")) {
+        let entry = patiently(|| client.entry(key.as_str())).await.unwrap();
+        let Entry::Record { stamp, value } = entry else { panic!("{key} is missing") };
+        written.push((stamp, value));
+    }
+    assert_eq!(written, ["", "298", "299"].map(|it| (written[0].0, it.into())));
+
+    desk.write("typed", record("typed/a", "count=many") + &record("typed/a", "count=1"));
+    desk.fails("import typed", 5, "line 1: denied");
+}
+
+#[test]
+fn an_export_of_many_groups_of_any_size_is_whole_and_in_order() {
+    let desk = Desk::with_liars();
+    let groups = Vec::from_iter((100..200).map(|it| format!("rec/r{}/g{it}", it / 150)));
+    let size = |place: usize| if place % 31 == 1 { 1_001 } else { place % 3 };
+    let all = groups.iter().enumerate().flat_map(|(place, group)| {
+        (0..size(place)).map(move |it| record(&format!("{group}/{it:04}"), "x"))
+    });
+    let all = String::from_iter(all);
+    desk.write("all", &all);
+    desk.said("import all");
+    assert!(desk.said(&format!("export {}", groups.join(" "))) == all);
 }
 
 /// As an export of several prefixes gives it.

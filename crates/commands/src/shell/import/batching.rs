@@ -9,18 +9,24 @@ use ledgerline_protocol::MemberTerms;
 use super::lines::{Line, table_of};
 
 /// How many of the first `lines` can be saved together only if each could be in its turn. It is from 1
-/// to `most`.
-pub fn unrelated(lines: &[Line], most: usize, client: &Client) -> usize {
+/// to `most`. While a consortium `is_loading`, a record replaces none.
+pub fn unrelated<'a>(
+    lines: &'a [Line],
+    most: usize,
+    client: &'a Client,
+    is_loading: bool,
+) -> usize {
     // A version that is about to govern may be the one that judges them.
     let (chain, governing) = (client.charter(), client.charter().at(client.now()).version());
-    let under = |charter: &Charter| {
+    let under = |charter: &'a Charter| {
         let Some(author) = charter.in_good_standing(client.member()) else { return 1 };
         let (writes, written, needed, keys) = Default::default();
         let mut batch = Batch { charter, author, writes, written, needed, keys };
         let is_one_add = |line: &&Line| line.counter().is_none_or(|it| it.instalments() == 0);
-        let writes =
-            lines.iter().take(most).take_while(is_one_add).map_while(|line| net(line.writes()));
-        writes.take_while(|writes| batch.admit(writes)).count()
+        let is_admitted = |line: &&'a Line| {
+            net(line.writes()).is_some_and(|it| batch.admit(&it, line.only_puts() && !is_loading))
+        };
+        lines.iter().take(most).take_while(is_one_add).take_while(is_admitted).count()
     };
     chain.chain().take_while(|it| it.version() >= governing).map(under).min().unwrap_or(1).max(1)
 }
@@ -40,11 +46,20 @@ fn net(writes: Vec<(&str, Option<i64>)>) -> Option<Vec<(&str, Option<i64>)>> {
     fits.then(|| net.into_iter().collect())
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Way {
+    /// With the sign of its amount.
+    Add(i64),
+    /// By a line that [only puts](Line::only_puts).
+    Put,
+    Other,
+}
+
 struct Batch<'a> {
     charter: &'a Charter,
     author: &'a MemberTerms,
-    /// For each key, the sign of what is added to it, if that is how it is written.
-    writes: HashMap<&'a str, Option<i64>>,
+    /// How each key was last written.
+    writes: HashMap<&'a str, Way>,
     /// The tables of those keys, and the tables that their rules look at.
     written: HashSet<&'a str>,
     needed: HashSet<&'a str>,
@@ -53,15 +68,20 @@ struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
-    fn admit(&mut self, writes: &[(&'a str, Option<i64>)]) -> bool {
+    fn admit(&mut self, writes: &[(&'a str, Option<i64>)], only_puts: bool) -> bool {
+        let way = |amount: &Option<i64>| match amount {
+            Some(amount) => Way::Add(amount.signum()),
+            None if only_puts => Way::Put,
+            None => Way::Other,
+        };
         let written = HashSet::from_iter(writes.iter().map(|(key, _)| table_of(key)));
         let needed = HashSet::from_iter(written.iter().flat_map(|table| self.needs(table)));
         let is_apart = self.fits(writes)
             && self.balances(writes)
-            && !writes.iter().any(|(key, amount)| self.is_hidden(key, *amount))
+            && !writes.iter().any(|(key, amount)| self.is_hidden(key, way(amount)))
             && written.is_disjoint(&self.needed)
             && needed.is_disjoint(&self.written);
-        self.writes.extend(writes.iter().map(|(key, amount)| (*key, amount.map(i64::signum))));
+        self.writes.extend(writes.iter().map(|(key, amount)| (*key, way(amount))));
         self.written.extend(written);
         self.needed.extend(needed);
         is_apart
@@ -100,15 +120,17 @@ impl<'a> Batch<'a> {
         sums.values().all(|sum| *sum == 0)
     }
 
-    /// Whether it would replace an earlier write, or be set against an add that might not be allowed.
-    fn is_hidden(&self, key: &str, amount: Option<i64>) -> bool {
-        match (self.writes.get(key), amount) {
+    /// Whether it would replace, or be set against, an earlier write that might not be allowed.
+    fn is_hidden(&self, key: &str, way: Way) -> bool {
+        let is_free = || {
+            self.charter.locate(&Key::from(key)).is_ok_and(|it| {
+                it.may_write(self.author) && !it.has_rules() && it.kind() != Kind::WriteOnce
+            })
+        };
+        match (self.writes.get(key), way) {
             (None, _) => false,
-            (Some(Some(sign)), Some(amount)) if *sign == amount.signum() => false,
-            (Some(Some(_)), Some(_)) => !self
-                .charter
-                .locate(&Key::from(key))
-                .is_ok_and(|it| it.may_write(self.author) && !it.has_rules()),
+            (Some(Way::Add(earlier)), Way::Add(sign)) if *earlier == sign => false,
+            (Some(Way::Add(_)), Way::Add(_)) | (Some(Way::Put), Way::Put) => !is_free(),
             _ => true,
         }
     }

@@ -138,6 +138,16 @@ impl Line {
         }
     }
 
+    /// Whether it only puts records, none of which can be too large.
+    pub fn only_puts(&self) -> bool {
+        self.bytes <= limits::VALUE_BYTES
+            && match &self.content {
+                Content::Record(_) => true,
+                Content::Writes(writes) => writes.iter().all(|it| matches!(it, Write::Put { .. })),
+                _ => false,
+            }
+    }
+
     /// Whether it is a record of the idempotency table, which only a backup's export has.
     pub fn is_request(&self) -> bool {
         match &self.content {
