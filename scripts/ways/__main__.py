@@ -14,7 +14,7 @@ import claims
 import records
 from rig import Rig
 
-PARTS = ["calls", "tables", "cold", "claims"]
+PARTS = ["calls", "tables", "awkward", "cold", "claims"]
 
 
 def measure(rig: Rig, part: str, items: int) -> None:
@@ -27,6 +27,8 @@ def measure(rig: Rig, part: str, items: int) -> None:
             records.table(rig, "rec/r0", 3, 200)
             records.table(rig, "rec/r1", 5 * items, 200)
             records.table(rig, "rec/r2", items // 4, 10_000)
+        elif part == "awkward":
+            records.awkward(rig, items // 2)
         else:
             claims.measure(rig, items)
 

@@ -133,7 +133,9 @@ def measure(rig: Rig, claims: int) -> None:
     for task in "adjudicate", "pay":
         one_by_one(rig, task, waiting[::8], [it for at, it in enumerate(waiting) if at % 8])
     paid = 3 * claims + 2
-    rig.row("shell", "mirror", paid, lambda: rig.shell("mirror --once")[0]["records"])
+    rig.row(
+        "shell", "mirror", paid, lambda: sum(it["records"] for it in rig.shell("mirror --once"))
+    )
     rig.row("shell", "claim list", paid, lambda: len(rig.shell("claim list paid")))
 
     def remit() -> int:

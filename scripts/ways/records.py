@@ -29,11 +29,13 @@ def right(records: Records, items: Iterable[Body]) -> int:
     return len({it["key"] for it in items if it["value"]["text"] == records.get(it["key"])})
 
 
-def load(rig: Rig, name: str, records: Records) -> None:
+def load(rig: Rig, name: str, records: list[tuple[str, str]]) -> None:
     file = Path(random.randbytes(4).hex())
-    lines = (json.dumps({"key": key, "value": {"text": text}}) for key, text in records.items())
+    lines = (json.dumps({"key": key, "value": {"text": text}}) for key, text in records)
     file.write_text("\n".join(lines) + "\n")
-    rig.row("shell", name, len(records), lambda: rig.shell(f"import {file}")[0]["lines"])
+    rig.row(
+        "shell", name, len(records), lambda: sum(it["lines"] for it in rig.shell(f"import {file}"))
+    )
     file.unlink()
 
 
@@ -71,7 +73,7 @@ def table(rig: Rig, prefix: str, count: int, size: int) -> None:
     """Loads all that will be under `prefix`, and reads it back in every way."""
     records, client = draw(prefix, count, size, 1 + count // 100), Client(CHARTER, KEY)
     print(f"{count} records of {size} bytes:")
-    load(rig, "import", records)
+    load(rig, "import", list(records.items()))
 
     def over_http() -> Iterable[Body]:
         asked: Body = {"prefix": prefix}
@@ -111,6 +113,24 @@ def table(rig: Rig, prefix: str, count: int, size: int) -> None:
     rig.row("shell", "mirror --table, afresh", count, lambda: mirror(f"{count}.db"))
 
 
+def awkward(rig: Rig, count: int) -> None:
+    """Inputs that could each take a round trip for every item."""
+    keys = random.choices(range(count), [1 / (1 + it) for it in range(count)], k=count)
+    changes = [(f"rec/r3/busy/{key}", str(number)) for number, key in enumerate(keys)]
+    load(rig, "import that repeats keys", changes)
+    records = draw("once/r3", count, 200, count)
+    load(rig, "import into many groups", list(records.items()))
+    groups = {key.rpartition("/")[0] for key in records}
+    records.update(changes)
+    words = f"export rec/r3/busy {' '.join(groups)}"
+    rig.row(
+        "shell",
+        f"export of {len(groups)} groups",
+        len(records),
+        lambda: right(records, rig.shell(words)),
+    )
+
+
 def forget_files() -> None:
     """Has the kernel drop the cluster's files from its cache."""
     for path in Path("cluster/data").rglob("*"):
@@ -123,7 +143,7 @@ def forget_files() -> None:
 def cold_documents(rig: Rig, count: int) -> None:
     records = draw("once/r0", count, 10_000, count)
     with rig.started():
-        load(rig, "import of 10 KB", records)
+        load(rig, "import of 10 KB", list(records.items()))
         # Once they are sealed, they are in the store.
         rig.shell(f"get {next(iter(records))} --snapshot")
     forget_files()

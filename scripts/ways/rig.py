@@ -18,7 +18,7 @@ Body = dict[str, Any]
 CHARTER, KEY = "cluster/charter.toml", "cluster/keys/m0.key"
 
 # In seconds. A command is then stopped, and its row has what it had done.
-PATIENCE = 30
+PATIENCE = 60
 
 
 async def post_all(port: int, token: str, path: str, bodies: list[Body], width: int) -> list[bytes]:
