@@ -217,6 +217,8 @@ impl Gate {
             Some(_) => LONGEST_TRIP,
             None => self.steady_delay(),
         };
+        // A few results cannot be what keeps callers waiting, and fewer at a time would cost them more for each.
+        let lag = if self.tested() > HEADROOM.into() { lag } else { Duration::ZERO };
         let timed = self.times.iter().map(|it| it.queue(distance, now));
         let queue = timed.chain(reported).fold(lag, Duration::max);
         (1.0 - queue.div_duration_f64(TARGET)).max(CUT)
@@ -228,15 +230,19 @@ impl Gate {
         CUT
     }
 
+    /// How much of the window has lately been in use.
+    fn tested(&self) -> f64 {
+        self.window.min(self.in_flight.most().into())
+    }
+
     /// Changes the window `by` so much. It stays near what has been in flight, since only that much has been
     /// put to the test.
     pub fn adjust(&mut self, by: f64, now: Timestamp) {
-        let tested = f64::from(self.in_flight.most());
         if by < 0.0 {
-            (self.window, self.cut_at) = ((self.window.min(tested) + by).max(1.0), now);
+            (self.window, self.cut_at) = ((self.tested() + by).max(1.0), now);
         } else {
             let pace = if now.since(self.cut_at) < RECENT { PACE_AFTER_CUT } else { 1.0 };
-            let most = self.window.max(2.0 * tested + f64::from(HEADROOM));
+            let most = self.window.max(f64::from(2 * self.in_flight.most() + HEADROOM));
             self.window = (self.window + pace * by).min(most);
         }
     }

@@ -14,6 +14,7 @@ use ledgerline_commit::{Done, QueueDelay};
 use ledgerline_protocol::{Reason, ShardId, Timestamp};
 use smallvec::SmallVec;
 
+use super::absence::Absence;
 use super::gate::{Gate, RECENT, Trip};
 
 /// A request weighs 1, and 1 more for every so many bytes.
@@ -57,8 +58,7 @@ pub struct Demand {
 pub struct Permit {
     trip: Trip,
     sent_at: Timestamp,
-    /// What [`Limit::absent`] was then.
-    absent: Duration,
+    absence: Absence,
     weights: SmallVec<[(ShardId, u32); 3]>,
 }
 
@@ -139,11 +139,11 @@ impl Shard {
 
     /// Whether a commit might be left without its outcome. In an overload the replicas' own waits are longer
     /// too, so it needs twice the time that its call has kept.
-    fn is_too_slow_for(&self, demand: &Demand, now: Timestamp) -> bool {
+    fn is_too_slow_for(&self, demand: &Demand, absence: Duration, now: Timestamp) -> bool {
         let (left, kept) = (demand.decide_by.since(now), demand.decide_by.since(demand.send_by));
         // A short line is often empty for a moment, in the midst of an overload.
         let is_overloaded = self.is_overloaded(now) || now.since(self.shed_at) < RECENT;
-        self.gate.is_slower_than(left, now)
+        self.gate.is_slower_than(left.saturating_sub(absence), now)
             || demand.trip == Trip::Commit && is_overloaded && left / 2 < kept
     }
 
@@ -174,15 +174,14 @@ pub struct Limit<T> {
     requests: u64,
     /// The call that last got a permit.
     admitted: Option<u64>,
-    /// For how long the client has stood still, in all.
-    absent: Duration,
+    absence: Absence,
 }
 
 impl<T> Limit<T> {
     pub fn new(shards: usize) -> Limit<T> {
-        let (waiters, expiries, ready, requests, admitted, absent) = Default::default();
+        let (waiters, expiries, ready, requests, admitted, absence) = Default::default();
         let shards = vec![Shard::default(); shards];
-        Limit { shards, waiters, expiries, ready, requests, admitted, absent }
+        Limit { shards, waiters, expiries, ready, requests, admitted, absence }
     }
 
     fn shard(&mut self, shard: ShardId) -> &mut Shard {
@@ -237,14 +236,14 @@ impl<T> Limit<T> {
     }
 
     fn admit(&mut self, request: T, demand: Demand, now: Timestamp) {
-        let shards = demand.shards.iter().copied();
-        if let Some(slow) = shards.clone().find(|it| self.shard(*it).is_too_slow_for(&demand, now))
-        {
+        let (shards, absence) = (demand.shards.iter().copied(), self.absence.expected());
+        let is_too_slow = |it: &ShardId| self.shard(*it).is_too_slow_for(&demand, absence, now);
+        if let Some(slow) = shards.clone().find(is_too_slow) {
             return self.ready.push_back((request, Err(Shed(slow))));
         }
         let weight = 1 + (demand.bytes / BYTES_PER_WEIGHT) as u32;
         let weights = shards.map(|it| (it, self.shard(it).gate.take(weight, now))).collect();
-        let permit = Permit { trip: demand.trip, sent_at: now, absent: self.absent, weights };
+        let permit = Permit { trip: demand.trip, sent_at: now, absence: self.absence, weights };
         self.ready.push_back((request, Ok(permit)));
         if demand.stage != Stage::New {
             return;
@@ -300,7 +299,7 @@ impl<T> Limit<T> {
     /// The client has not run for the last `length` of time, so it could neither send nor hear. A request whose wait
     /// has run out meanwhile may wait on, for as long as its call can still send it.
     pub fn note_absence(&mut self, length: Duration, now: Timestamp) {
-        self.absent += length;
+        self.absence.add(length);
         self.shards.iter_mut().for_each(|it| it.gate.excuse_silence(length, now));
         let expired = Vec::from_iter(self.expiries.extract_if(..=(now, LAST), |_| true));
         for (_, id) in expired {
@@ -323,7 +322,8 @@ impl<T> Limit<T> {
 
     /// Takes back a permit. If its request was sent, the windows of its shards follow the `feedback`.
     pub fn finish(&mut self, permit: Permit, feedback: Option<Feedback>, now: Timestamp) {
-        let absent = self.absent - permit.absent;
+        let absent = feedback.as_ref().map(|_| self.absence.end_trip(permit.absence));
+        let absent = absent.unwrap_or_default();
         let took = now.since(permit.sent_at).saturating_sub(absent);
         for (shard, weight) in permit.weights {
             let gate = &mut self.shard(shard).gate;

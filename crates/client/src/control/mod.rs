@@ -1,6 +1,7 @@
 //! The client's decisions on what to send and when. They are state machines with no socket, thread or
 //! clock, so the simulator runs them too. None of them bears on safety.
 
+mod absence;
 mod deadlines;
 mod distance;
 mod gate;

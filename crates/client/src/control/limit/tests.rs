@@ -186,11 +186,22 @@ const SAVED: Done = Done::Committed { proof: None, fast: true };
 #[test]
 fn a_round_trip_changes_the_window_by_the_reported_queue_or_by_the_callers_lag() {
     for (queue, window) in [(0, 64), (30, 48), (60, 32), (75, 24), (90, 16), (60_000, 16)] {
-        let told = Bench { reported: between(queue, queue), ..Bench::new() };
-        for mut bench in [told, Bench { lag: ms(queue), ..Bench::new() }] {
-            assert_eq!(window_after(&mut bench, Trip::Commit, 1, &SAVED), window, "at {queue} ms");
-        }
+        let mut told = Bench { reported: between(queue, queue), ..Bench::new() };
+        assert_eq!(window_after(&mut told, Trip::Commit, 1, &SAVED), window, "at {queue} ms");
+        let mut lagging = Bench::new();
+        assert_eq!([(); 2].map(|()| window_after(&mut lagging, Trip::Commit, 1, &SAVED))[1], 128);
+        lagging.lag = ms(queue);
+        assert_eq!(window_after(&mut lagging, Trip::Commit, 1, &SAVED), 4 * window, "{queue} ms");
     }
+}
+
+#[test]
+fn the_callers_lag_leaves_a_window_the_size_at_which_it_starts() {
+    let mut bench = Bench { lag: ms(1_000), ..Bench::new() };
+    for _ in 0..20 {
+        assert!(window_after(&mut bench, Trip::Commit, 100, &SAVED) >= FULL);
+    }
+    assert!(window_after(&mut bench, Trip::Commit, 100, &SAVED) <= FULL + 2);
 }
 
 #[test]
@@ -385,6 +396,21 @@ fn what_a_shard_takes_beside_such_a_stop_still_counts() {
     (0..FULL).for_each(|_| bench.answer());
     (0..FULL).for_each(|_| _ = bench.call(&[0]));
     assert_eq!(bench.sent.len(), FULL / 2);
+}
+
+#[test]
+fn a_client_that_stands_still_in_one_trip_after_another_allows_for_that_before_it_commits() {
+    let mut bench = Bench::new();
+    let is_sent = [2_000, 2_000, 0].map(|stop| {
+        bench.call(&[0]);
+        bench.stop_for(stop);
+        bench.pass(10);
+        bench.answer();
+        let decide_by = bench.now + ms(1_500);
+        bench.call_with(&[0], |it| it.decide_by = decide_by);
+        bench.sent.pop_back().map(|(_, it)| bench.limit.finish(it, None, bench.now)).is_some()
+    });
+    assert_eq!(is_sent, [true, false, true]);
 }
 
 #[test]
