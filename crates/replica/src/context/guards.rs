@@ -36,8 +36,12 @@ impl<S: Store + ?Sized> Context<S> {
 
     /// See [`Health::ready`](ledgerline_protocol::Health::ready).
     pub fn is_ready(&self) -> bool {
-        self.phase() == Phase::Serving
-            && self.sealed() <= self.ledger.applied() + TOLERATED_LAG_EPOCHS
+        self.phase() == Phase::Serving && !self.lags()
+    }
+
+    /// Whether the store is too far behind the seals for us to vouch for a read, whether or not we serve.
+    pub fn lags(&self) -> bool {
+        self.sealed() > self.ledger.applied() + TOLERATED_LAG_EPOCHS
     }
 
     pub fn is_starting(&self) -> bool {

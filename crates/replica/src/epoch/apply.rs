@@ -16,7 +16,6 @@ use super::slices::{CutSlice, SLICE_TRANSACTIONS, Sliced};
 use crate::context::Context;
 use crate::io::{Event, Plane, Ticket};
 use crate::safety::seal_rules::RUN_EPOCHS;
-use crate::safety::sign_gate::TOLERATED_LAG_EPOCHS;
 use crate::table::Table;
 
 /// A tick applies one more slice for every so many messages that it took in. A transaction brings at
@@ -82,7 +81,7 @@ fn is_late(cx: &Context) -> bool {
 
 fn spread(cx: &Context) -> Duration {
     let share = match is_late(cx) {
-        _ if cx.sealed() > cx.ledger.applied() + TOLERATED_LAG_EPOCHS => SPREAD_WHEN_BEHIND,
+        _ if cx.lags() => SPREAD_WHEN_BEHIND,
         true => SPREAD_WHEN_LATE,
         false => SPREAD_OVER,
     };

@@ -118,10 +118,9 @@ fn is_catching_up(cx: &Context, epochs: &Epochs) -> bool {
 /// Hand-overs would take what an exhausted disk keeps for its next start. That is worth it only to answer reads for a
 /// shard that has stopped sealing.
 fn awaits_room(cx: &Context) -> bool {
-    let is_behind = cx.sealed() > cx.ledger.applied() + TOLERATED_LAG_EPOCHS;
     let overdue =
         cx.charter.end_of(cx.sealed() + TOLERATED_LAG_EPOCHS) + cx.charter.timing().close_after();
-    cx.ledger.room.is_exhausted() && (is_behind || cx.clock < overdue)
+    cx.ledger.room.is_exhausted() && (cx.lags() || cx.clock < overdue)
 }
 
 impl Startup {

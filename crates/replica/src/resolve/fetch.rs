@@ -57,11 +57,18 @@ fn needs_part(entry: &Entry) -> bool {
 }
 
 /// A replica that is far behind copies what is sealed, and its peers pay for pages and parts from one budget.
-/// So of those epochs it fetches only for the next to apply, in case too few peers can vouch for a copy.
+/// They also let go of a part once they have applied it. So of those epochs it fetches only for the next to apply, in
+/// case too few peers can vouch for a copy.
 fn is_worth_fetching(cx: &Context, stamp: Stamp) -> bool {
     let (epoch, next) = (cx.epoch_of(stamp), cx.ledger.applied() + 1);
-    epoch == next
-        || epoch > next && (epoch > cx.sealed() || !cx.gate.is_behind(cx.ledger.applied()))
+    let is_far_behind = cx.lags() || cx.gate.is_behind(cx.ledger.applied());
+    epoch == next || epoch > next && (epoch > cx.sealed() || !is_far_behind)
+}
+
+/// Whether a part that we need only for its writes had better be waited for. Its author's copy is most likely in our
+/// own backlog, and a copy of its epoch will bring it if not.
+fn can_wait(cx: &Context, entry: &Entry) -> bool {
+    cx.lags() && !entry.wants_part && cx.epoch_of(entry.stamp) > cx.sealed()
 }
 
 impl Resolver {
@@ -124,6 +131,9 @@ impl Resolver {
         if !is_vouched && !wants_outcome || !is_worth_fetching(cx, stamp) {
             self.fetches.remove(&stamp);
             return;
+        }
+        if !wants_outcome && entry.is_some_and(|it| can_wait(cx, it)) {
+            return cx.timers.set(stamp, Timer::Fetch, cx.now + LONGEST_RETRY);
         }
         // One peer at a time is asked for the part, which may be large.
         let lacks_part =

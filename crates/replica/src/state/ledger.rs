@@ -243,9 +243,9 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     /// Stores rows that were copied from the snapshot `at` an epoch, which `ended` then.
-    pub fn write_copied(&mut self, (at, ended): (Epoch, Timestamp), mut rows: Vec<Change>) {
+    pub fn write_copied(&mut self, charter: &Charter, at: Epoch, mut rows: Vec<Change>) {
         self.metadata.frontier = at;
-        let replaced = self.keep_copied_over(&rows, ended);
+        let replaced = self.keep_copied_over(charter, at, &rows);
         rows.push(Change::Rows(replaced));
         self.note_copy();
         self.write(rows);

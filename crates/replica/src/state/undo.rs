@@ -175,16 +175,21 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.write_staged(rows, staged);
     }
 
-    /// The rows to keep of `changes` that were copied from a seal whose epoch `ended` then. A long copy keeps
+    /// The rows to keep of `changes` that were copied from the seal `at` an epoch. A long copy keeps
     /// nothing, since the snapshots from before it are too old already.
-    pub(super) fn keep_copied_over(&mut self, changes: &[Change], ended: Timestamp) -> Rows {
-        if ended > self.metadata().applied_until + SNAPSHOT_LIFE {
+    pub(super) fn keep_copied_over(
+        &mut self,
+        charter: &Charter,
+        at: Epoch,
+        changes: &[Change],
+    ) -> Rows {
+        if charter.end_of(at) > self.metadata().applied_until + SNAPSHOT_LIFE {
             let next = self.applied() + 1;
             self.undo_mut().lose_through(next);
         }
         let rows = changes.iter().flat_map(Change::rows).filter(|(row, _)| schema::is_data(row));
-        let (keys, mut replaced) =
-            (rows.filter_map(|(row, _)| schema::key_of(row)), Rows::default());
+        let keys = rows.filter_map(|(row, _)| schema::key_of(row));
+        let (keys, mut replaced) = (keys.filter(|key| !charter.is_index_row(key)), Rows::default());
         let kept = self.keeping().keep(&self.old_rows(), keys, &mut replaced);
         self.undo_mut().note_kept(kept);
         replaced

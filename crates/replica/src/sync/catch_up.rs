@@ -1,24 +1,25 @@
 //! Copying from peers the sealed epochs that we cannot apply ourselves.
 //!
-//! We copy the history since our own last epoch, and then every record that it names. Seals vouch for
+//! We copy the history since our own last epoch, and then every record that it names and we lack. Seals vouch for
 //! both. A full copy begins with all the data, which only 3 peers together can vouch for.
 //!
 //! Pages come from a snapshot for as long as peers keep it, and then from a newer one. Once the history
 //! has been replayed through the newest snapshot used, and its records copied, the store is exact. A long
 //! full copy does that on the way too, before peers prune the history that it needs.
 //!
-//! Several pages are on their way at once, all from one snapshot, so their order does not matter.
+//! Several pages are on their way at once, all from one snapshot, so their order does not matter. Those of history
+//! [wait for their turn](super::history_ahead).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{REPLICAS, VOUCH, VOUCH_SEALED};
 use ledgerline_protocol::{
-    Digest, Epoch, Key, Page, PageQuery, Peer, ReplicaId, Seal, Seat, Selection, Tag, Tally,
-    Timestamp,
+    Digest, Epoch, Page, PageQuery, Peer, ReplicaId, Seal, Seat, Selection, Tag, Tally, Timestamp,
 };
 
 use super::Syncer;
+use super::history_ahead::{HistoryAhead, Position};
 use super::history_cursor::HistoryCursor;
 use super::key_ranges::CopyRanges;
 use super::rehearsal::Rehearsal;
@@ -86,6 +87,7 @@ struct Replay {
     /// Where that snapshot's history begins. Peers' later pruning does not change it.
     kept: Epoch,
     history: HistoryCursor,
+    ahead: HistoryAhead,
     /// The history has been copied to its end in this snapshot.
     complete_at: Option<Epoch>,
     /// What is left of a full copy. The metadata has only the first, so a restart copies some again.
@@ -117,6 +119,8 @@ struct PageRequest {
     query: PageQuery,
     /// Whether the page is only for the [`Rehearsal`].
     is_rehearsed: bool,
+    /// Where it asks for history from, if that was ahead of the cursor.
+    guess: Option<Position>,
     /// How many peers are asked at first, and must agree.
     sources: usize,
     /// The peers of which one fewer suffices, during a revival.
@@ -149,6 +153,10 @@ fn sources_of(query: &PageQuery) -> usize {
         Selection::Data { .. } => VOUCH_SEALED,
         _ => VOUCH,
     }
+}
+
+fn position_of(selection: &Selection) -> Option<Position> {
+    if let Selection::History { epoch, row } = selection { Some((*epoch, *row)) } else { None }
 }
 
 impl PageRequest {
@@ -243,6 +251,19 @@ impl Replay {
         self.awaits(|asked| matches!(asked, Selection::History { .. }))
     }
 
+    /// Whether a page that is on its way, or kept, may have the next row of history.
+    fn expects_next_row(&self) -> bool {
+        let cursor = self.history.position();
+        self.ahead.may_have(cursor)
+            || self.awaits(|asked| position_of(asked).is_some_and(|from| from <= cursor))
+    }
+
+    fn guess_history(&mut self, at: Epoch) -> Option<Selection> {
+        let unanswered = self.requests.iter().filter(|it| it.guess.is_some()).count();
+        let (epoch, row) = self.ahead.guess(self.history.position(), at, unanswered)?;
+        Some(Selection::History { epoch, row })
+    }
+
     fn next_data(&self, ranges: &CopyRanges) -> Option<Selection> {
         let mut pages = ranges.cursors().cloned().map(|after| Selection::Data { after });
         pages.find(|page| !self.awaits(|asked| asked == page))
@@ -251,7 +272,7 @@ impl Replay {
     /// The store has been emptied.
     fn start_over(&mut self, cx: &Context, ranges: CopyRanges) {
         (self.history, self.complete_at) = (HistoryCursor::start_of(cx.ledger.origin() + 1), None);
-        (self.ranges, self.wanted) = (ranges, Wanted::default());
+        (self.ranges, self.wanted, self.ahead) = (ranges, Wanted::default(), Default::default());
         self.requests.clear();
     }
 
@@ -263,7 +284,7 @@ impl Replay {
             }
         }
         (self.at, self.failures) = (None, self.failures.saturating_add(1));
-        self.retry_at = now + RETRY_AFTER;
+        (self.retry_at, self.ahead) = (now + RETRY_AFTER, HistoryAhead::default());
     }
 }
 
@@ -328,10 +349,10 @@ fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Se
         return replay.next_data(&replay.ranges);
     }
     if replay.complete_at >= Some(at) {
-        return next_keys(cx, replay, at).map(Selection::Keys);
+        return replay.wanted.ask(cx, at).map(Selection::Keys);
     }
-    if replay.awaits_history() {
-        return None;
+    if replay.expects_next_row() {
+        return replay.guess_history(at);
     }
     // After a full copy, the history from before it is only wanted as far as it is still kept.
     let needed_from = cx.ledger.metadata().base + 1;
@@ -345,23 +366,6 @@ fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Se
         replay.history = HistoryCursor::start_of(kept);
     }
     Some(replay.history.selection())
-}
-
-/// On the way it stores the rows that the history has given in full, a bounded number of pages at a time.
-fn next_keys(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Vec<Key>> {
-    for _ in 0..PAGES_AT_ONCE.min(cx.ledger.room.pages()) {
-        let known = replay.wanted.take_known(cx, at);
-        if known.iter().len() == 0 {
-            return replay.wanted.ask();
-        }
-        store_copied(cx, replay, at, vec![Change::Rows(known)]);
-        cx.wake_by(cx.now);
-        let keys = replay.wanted.ask();
-        if keys.is_some() || cx.ledger.store().is_behind() {
-            return keys;
-        }
-    }
-    None
 }
 
 fn next_to_rehearse(
@@ -446,7 +450,31 @@ fn note_history(cx: &mut Context, page: &Page, is_due: impl Fn(Epoch) -> bool) {
     }
 }
 
-fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, mut page: Page) {
+/// Stores one page of history that came before its turn, so that no tick is long. If it is not as sealed, its rows
+/// are asked for again.
+fn store_page_kept(cx: &mut Context, table: &Table, replay: &mut Replay) {
+    let may_store = !cx.ledger.store().is_behind() && !cx.ledger.room.is_exhausted();
+    let Some(at) = replay.at.filter(|_| may_store) else { return };
+    let Some(page) = replay.ahead.take(replay.history.position()) else { return };
+    cx.wake_by(cx.now);
+    if replay.history.after(&page, cx, at).is_some() && continues_our_chain(cx, &page) {
+        store_page(
+            cx,
+            table,
+            replay,
+            PageQuery { at, selection: replay.history.selection() },
+            page,
+        );
+    }
+}
+
+fn store_page(
+    cx: &mut Context,
+    table: &Table,
+    replay: &mut Replay,
+    query: PageQuery,
+    mut page: Page,
+) {
     let mut changes = Vec::new();
     match query.selection {
         Selection::Data { after } => {
@@ -467,7 +495,7 @@ fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, mut page:
             // A full copy's data already has the epochs through its base, and must show them before an add.
             let base = cx.ledger.metadata().base;
             note_history(cx, &page, |epoch| epoch <= base);
-            changes = replay.wanted.replay(cx, query.at, &page, &replay.ranges);
+            changes = replay.wanted.replay(cx, table, query.at, &page, &replay.ranges);
             note_history(cx, &page, |epoch| epoch > base);
         }
     }
@@ -488,7 +516,7 @@ fn store_copied(cx: &mut Context, replay: &mut Replay, at: Epoch, changes: Vec<C
         cx.events.note(Event::SnapshotChanged);
     }
     replay.is_unflushed = true;
-    cx.ledger.write_copied((at, cx.charter.end_of(at)), changes);
+    cx.ledger.write_copied(&cx.charter, at, changes);
 }
 
 impl CatchUp {
@@ -524,7 +552,12 @@ impl Syncer {
         else {
             return;
         };
-        self.await_pages(cx, &mut replay);
+        self.await_pages(cx, table, &mut replay);
+        store_page_kept(cx, table, &mut replay);
+        if replay.complete_at.is_some() && replay.complete_at >= replay.at {
+            replay.requests.retain(|it| it.guess.is_none());
+            replay.ahead = HistoryAhead::default();
+        }
         let done = replay.wanted.is_empty()
             && replay.requests.is_empty()
             && replay.complete_at >= Some(cx.ledger.metadata().frontier);
@@ -591,6 +624,7 @@ impl Syncer {
             at: None,
             kept: cx.ledger.origin() + 1,
             history: HistoryCursor::start_of((applied + 1).max(cx.ledger.metadata().oldest)),
+            ahead: HistoryAhead::default(),
             complete_at: None,
             is_resumed: cx.ledger.metadata().copying.is_some(),
             is_unflushed: false,
@@ -643,8 +677,10 @@ impl Syncer {
                 None => next_selection(cx, replay, at),
             };
             let Some(selection) = next else { break };
+            let is_ahead = |from: &Position| !is_rehearsed && *from > replay.history.position();
+            let guess = position_of(&selection).filter(is_ahead);
             let request = self.request_page(cx, replay, PageQuery { at, selection });
-            replay.requests.push(PageRequest { is_rehearsed, ..request });
+            replay.requests.push(PageRequest { is_rehearsed, guess, ..request });
         }
     }
 
@@ -654,12 +690,16 @@ impl Syncer {
         let has_it = |peer: &ReplicaId| cx.peers.applied(peer.seat) >= Some(query.at);
         let mut peers: Vec<ReplicaId> = cx.me.peers().filter(has_it).collect();
         let owed_by = |seat| replay.requests.iter().filter(|it| it.is_owed_by(seat)).count();
-        peers.sort_by_key(|peer| self.catch_up.delays.expected(peer.seat, owed_by(peer.seat)));
+        let delays = &self.catch_up.delays;
+        peers.sort_by_key(|it| {
+            (delays.is_shunned(it.seat, cx.now), delays.expected(it.seat, owed_by(it.seat)))
+        });
         self.catch_up.delays.fade();
         let mut request = PageRequest {
             tag,
             query,
             is_rehearsed: false,
+            guess: None,
             sources,
             trusted: BySeat::default(),
             sent_at: cx.now,
@@ -732,7 +772,7 @@ impl Syncer {
     }
 
     /// Stores the pages that are in and vouched for. For the rest, asks more widely, waits, or gives up.
-    fn await_pages(&mut self, cx: &mut Context, replay: &mut Replay) {
+    fn await_pages(&mut self, cx: &mut Context, table: &Table, replay: &mut Replay) {
         let mut has_failed = false;
         for mut request in std::mem::take(&mut replay.requests) {
             let is_late = cx.now >= replay.deadline(&request);
@@ -740,10 +780,17 @@ impl Syncer {
                 replay.failures = 0;
                 replay.pay_for(&page, cx.now);
                 replay.transfer = longest_lately(replay.transfer, cx.now.since(request.sent_at));
+                if let Some(from) = request.guess {
+                    replay.ahead.keep(from, page);
+                    continue;
+                }
                 if continues_our_chain(cx, &page) {
+                    if position_of(&request.query.selection).is_some() {
+                        replay.ahead.measure(&page);
+                    }
                     match self.catch_up.rehearsal.as_mut().filter(|_| request.is_rehearsed) {
                         Some(rehearsal) => rehearsal.pass(cx, &request.query, &page),
-                        None => store_page(cx, replay, request.query, page),
+                        None => store_page(cx, table, replay, request.query, page),
                     }
                     continue;
                 }
@@ -752,8 +799,12 @@ impl Syncer {
             let waited = cx.now.since(request.sent_at);
             let was_widened = request.widened;
             if is_late || (have_answered && !was_widened) {
-                let debtors = Seat::all().filter(|seat| request.is_owed_by(*seat));
-                debtors.for_each(|seat| self.catch_up.delays.penalize(seat, waited));
+                for seat in Seat::all().filter(|seat| request.is_owed_by(*seat)) {
+                    self.catch_up.delays.penalize(seat, waited);
+                    if is_late {
+                        self.catch_up.delays.shun(seat, cx.now);
+                    }
+                }
                 if !was_widened {
                     widen(cx, &mut request);
                 }
@@ -785,8 +836,10 @@ impl Syncer {
         let (source, page) = Seat::all().find_map(|seat| {
             let is_seconded = request.is_seconded(seat);
             let page = request.pages[seat].take_if(|_| is_seconded)?;
-            let holds =
-                is_as_sealed(cx, replay, history, &request.query, &page) && seals_hold(cx, &page);
+            // The seals can vouch for a guess only in its turn.
+            let holds = (request.guess.is_some()
+                || is_as_sealed(cx, replay, history, &request.query, &page))
+                && seals_hold(cx, &page);
             if !holds {
                 cx.events.note(Event::PageDisputed);
                 self.catch_up.delays.penalize(seat, Duration::ZERO);

@@ -5,6 +5,7 @@
 
 use ledgerline_protocol::{Digest, Epoch, Page, Selection};
 
+use super::history_ahead::Position;
 use crate::context::Context;
 use crate::state::{page_format, schema};
 
@@ -20,6 +21,10 @@ pub(super) struct HistoryCursor {
 impl HistoryCursor {
     pub fn start_of(epoch: Epoch) -> HistoryCursor {
         HistoryCursor { epoch, row: 0, digest: Digest::default() }
+    }
+
+    pub fn position(self) -> Position {
+        (self.epoch, self.row)
     }
 
     pub fn selection(self) -> Selection {

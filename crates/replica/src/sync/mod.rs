@@ -4,6 +4,7 @@
 mod audit;
 mod backup_check;
 mod catch_up;
+mod history_ahead;
 mod history_cursor;
 mod key_ranges;
 mod page_server;

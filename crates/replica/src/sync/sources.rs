@@ -13,6 +13,10 @@ const PENALTY: Duration = Duration::from_secs(2);
 /// Delays fade by one part in this many with each page that is asked for.
 const REMEMBERED_PAGES: u32 = 64;
 
+/// A peer that has kept us waiting in vain is asked last for this long. A busy shard's copy asks for so many pages that
+/// delays fade within a second, and a liar could hold up every round of it.
+const SHUNNED_FOR: Duration = Duration::from_secs(30);
+
 /// The most that is allowed for a page's own way over a narrow link.
 pub(super) const LONGEST_TRANSFER: Duration = Duration::from_secs(30);
 
@@ -54,25 +58,36 @@ impl Flow {
 /// The longest that each peer has lately taken. A quick answer does not make up for a slow one, or a
 /// liar would give digests promptly in order to be asked for pages.
 #[derive(Default)]
-pub(super) struct Delays(BySeat<Duration>);
+pub(super) struct Delays {
+    longest: BySeat<Duration>,
+    shunned_until: BySeat<Timestamp>,
+}
 
 impl Delays {
     pub fn note(&mut self, seat: Seat, took: Duration) {
-        self.0[seat] = self.0[seat].max(took);
+        self.longest[seat] = self.longest[seat].max(took);
     }
 
     pub fn penalize(&mut self, seat: Seat, waited: Duration) {
         self.note(seat, waited + PENALTY);
     }
 
+    pub fn shun(&mut self, seat: Seat, now: Timestamp) {
+        self.shunned_until[seat] = now + SHUNNED_FOR;
+    }
+
+    pub fn is_shunned(&self, seat: Seat, now: Timestamp) -> bool {
+        now < self.shunned_until[seat]
+    }
+
     pub fn fade(&mut self) {
         for seat in Seat::all() {
-            self.0[seat] = self.0[seat] - self.0[seat] / REMEMBERED_PAGES;
+            self.longest[seat] = self.longest[seat] - self.longest[seat] / REMEMBERED_PAGES;
         }
     }
 
     /// How long a peer may take over one more answer, after those that it `owes`.
     pub fn expected(&self, seat: Seat, owes: usize) -> Duration {
-        self.0[seat].max(Duration::from_millis(1)) * (1 + owes as u32)
+        self.longest[seat].max(Duration::from_millis(1)) * (1 + owes as u32)
     }
 }

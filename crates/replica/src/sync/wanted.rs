@@ -1,7 +1,9 @@
 //! **Invariant: a record is copied by its key only if it is what the sealed history last wrote there.**
 //!
-//! The history has an add's amount, so counters are not copied but worked out. Of a record it has the
-//! writer and a digest, which is all that there is to one that is empty or deleted. Hours of it name more records than memory holds, so they wait in the store.
+//! The history has an add's amount, so counters are not copied but worked out. Of a record it has the writer and a
+//! digest. That is all that there is to one that is empty or deleted, and the value of another may be in a part that we
+//! hold. Those are stored with their history, as if it were being applied. Hours of it name more of the rest than
+//! memory holds, so they wait in the store.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -11,15 +13,17 @@ use ledgerline_protocol::{
 };
 
 use super::key_ranges::CopyRanges;
-use crate::context::Context;
+use crate::context::{Context, PAGES_AT_ONCE};
 use crate::io::{Change, Rows};
+use crate::state::page_format::PAGE_BYTES;
 use crate::state::schema::{self, History, Stored, WANTED, Written};
+use crate::table::Table;
 
 /// The keys asked for in one page. They are found one by one, so more pages are quicker than longer.
 const KEYS_AT_ONCE: usize = lists::PAGE_KEYS;
 
-/// A record's writer and the digest of its value, unless it has been deleted.
-type Expected = Option<(Stamp, Digest)>;
+/// A record's writer, and the digest of its value.
+type Expected = (Stamp, Digest);
 
 /// The records that the copied history has changed, and that have yet to be copied themselves.
 pub(super) struct Wanted {
@@ -38,18 +42,44 @@ impl Default for Wanted {
 /// What a page of history has to say about the data, in the form of rows.
 #[derive(Default)]
 struct Replayed {
-    wanted: Rows,
+    rows: Rows,
     counters: BTreeMap<Key, Option<Stored>>,
+    /// Whether any rows of [`WANTED`] are waiting, this page's included.
+    wants_any: bool,
+    /// How much more may be taken from our own parts.
+    room_bytes: usize,
+}
+
+/// The value with this `digest` that a part in memory puts.
+fn value_held(table: &Table, key: &Key, (writer, digest): Expected) -> Option<Value> {
+    match &table.get(writer)?.part.as_ref()?.item(key)?.write {
+        Some(Write::Put(value)) if value.digest() == digest => Some(value.clone()),
+        _ => None,
+    }
 }
 
 impl Replayed {
-    fn add(&mut self, cx: &Context, key: Key, written: Written, headers: &[Header]) {
+    fn add(&mut self, cx: &Context, table: &Table, key: Key, written: Written, headers: &[Header]) {
         let stamp = |by: u16| headers[usize::from(by)].stamp();
-        let expected: Expected = match written {
-            Written::Put { by, digest } => {
-                Some((stamp(by), digest.unwrap_or_else(|| Value::empty().digest())))
+        match written {
+            Written::Put { by, digest: Some(digest) } => {
+                let expected = (stamp(by), digest);
+                match value_held(table, &key, expected).filter(|it| it.len() <= self.room_bytes) {
+                    Some(value) => {
+                        self.room_bytes -= value.len();
+                        self.store(cx, &key, Some(Stored::Record { stamp: stamp(by), value }));
+                    }
+                    None => self.want(&key, Some(expected)),
+                }
             }
-            Written::Deleted | Written::DeletedBy(_) => None,
+            Written::Put { by, digest: None } => {
+                self.store(
+                    cx,
+                    &key,
+                    Some(Stored::Record { stamp: stamp(by), value: Value::empty() }),
+                );
+            }
+            Written::Deleted | Written::DeletedBy(_) => self.store(cx, &key, None),
             Written::Added(adds) => {
                 let counter = self
                     .counters
@@ -58,10 +88,21 @@ impl Replayed {
                 for (by, amount) in adds {
                     *counter = Stored::after(counter.take(), stamp(by), &Write::Add(amount));
                 }
-                return;
             }
-        };
-        self.wanted.encode(&[&[WANTED], key.as_str().as_bytes()], Some(&expected));
+        }
+    }
+
+    /// An earlier write may still be wanted, unless it is of an index, whose rows are all empty.
+    fn store(&mut self, cx: &Context, key: &Key, record: Option<Stored>) {
+        schema::push_data(&mut self.rows, key, record.as_ref());
+        if self.wants_any && !cx.charter.is_index_row(key) {
+            self.want(key, None);
+        }
+    }
+
+    fn want(&mut self, key: &Key, expected: Option<Expected>) {
+        self.wants_any = true;
+        self.rows.encode(&[&[WANTED], key.as_str().as_bytes()], expected.as_ref());
     }
 }
 
@@ -74,11 +115,8 @@ fn new_slices<'a>(cx: &'a Context, page: &'a Page) -> impl Iterator<Item = Histo
 }
 
 fn is_as_expected(row: Option<&[u8]>, expected: Expected) -> bool {
-    match row.map(decode_stored) {
-        Some(Ok(Stored::Record { stamp, value })) => expected == Some((stamp, value.digest())),
-        Some(_) => false,
-        None => expected.is_none(),
-    }
+    let record = row.and_then(|row| decode_stored(row).ok());
+    matches!(record, Some(Stored::Record { stamp, value }) if expected == (stamp, value.digest()))
 }
 
 impl Wanted {
@@ -91,11 +129,14 @@ impl Wanted {
     pub fn replay(
         &mut self,
         cx: &Context,
+        table: &Table,
         at: Epoch,
         page: &Page,
         left: &CopyRanges,
     ) -> Vec<Change> {
-        let (mut replayed, mut changes) = (Replayed::default(), Vec::new());
+        let (wants_any, mut changes) = (self.next_row != schema::end(WANTED), Vec::new());
+        let room_bytes = PAGES_AT_ONCE.min(cx.ledger.room.pages() - 1) * PAGE_BYTES;
+        let mut replayed = Replayed { wants_any, room_bytes, ..Replayed::default() };
         for slice in new_slices(cx, page) {
             let History::Slice { keys, headers, written, .. } = slice else { continue };
             let owned = cx.owned(Some(at));
@@ -104,12 +145,12 @@ impl Wanted {
             {
                 self.taken.remove(&key);
                 if !(matches!(written, Written::Added(_)) && left.contains(&key)) {
-                    replayed.add(cx, key, written, &headers);
+                    replayed.add(cx, table, key, written, &headers);
                 }
             }
         }
-        let Replayed { wanted: mut rows, counters } = replayed;
-        if rows.iter().len() > 0 && self.next_row != schema::start(WANTED) {
+        let Replayed { mut rows, counters, wants_any, .. } = replayed;
+        if wants_any && self.next_row != schema::start(WANTED) {
             let before = std::mem::replace(&mut self.next_row, schema::start(WANTED));
             changes.push(Change::DeleteRange { from: schema::start(WANTED), before });
         }
@@ -120,28 +161,15 @@ impl Wanted {
         changes
     }
 
-    /// Goes on to the next keys, if all so far have been asked for, and returns the rows that need no asking. Those of
-    /// indexes are most of all, and each would cost two peers a read of their disks. The history must have been
-    /// replayed through the snapshot `at`.
-    pub fn take_known(&mut self, cx: &Context, at: Epoch) -> Rows {
-        if self.taken.values().all(|(_, is_asked)| *is_asked) {
-            self.take_more(cx);
+    /// The keys to ask for next. The history must have been replayed through the snapshot `at`.
+    pub fn ask(&mut self, cx: &mut Context, at: Epoch) -> Option<Vec<Key>> {
+        if self.taken.values().all(|(_, is_asked)| *is_asked) && self.take_more(cx) {
+            // They may all be another shard's by now, and then no answer will cause a tick.
+            cx.wake_by(cx.now);
         }
         // The copy may have begun on a snapshot from before a split.
         let owned = cx.owned(Some(at));
         self.taken.retain(|key, _| owned.has(key.as_str()));
-        let is_known =
-            |expected: &Expected| expected.is_none_or(|it| it.1 == Value::empty().digest());
-        let mut rows = Rows::default();
-        for (key, (expected, _)) in self.taken.extract_if(.., |_, (it, _)| is_known(it)) {
-            let stored = expected.map(|(stamp, _)| Stored::Record { stamp, value: Value::empty() });
-            schema::push_data(&mut rows, &key, stored.as_ref());
-        }
-        rows
-    }
-
-    /// The keys to ask for next, of those that [`take_known`](Self::take_known) has left.
-    pub fn ask(&mut self) -> Option<Vec<Key>> {
         let unasked = self.taken.iter_mut().filter(|(_, (_, is_asked))| !is_asked);
         let keys = Vec::from_iter(unasked.take(KEYS_AT_ONCE).map(|(key, (_, is_asked))| {
             *is_asked = true;
@@ -150,11 +178,12 @@ impl Wanted {
         (!keys.is_empty()).then_some(keys)
     }
 
-    fn take_more(&mut self, cx: &Context) {
+    /// Says whether any may have been left.
+    fn take_more(&mut self, cx: &Context) -> bool {
         let end = schema::end(WANTED);
         let (from, mut room) = (std::mem::replace(&mut self.next_row, end.clone()), KEYS_AT_ONCE);
         if from == end {
-            return;
+            return false;
         }
         cx.ledger.store().scan(None, &from, &end, &mut |row, expected| {
             if room == 0 {
@@ -166,6 +195,7 @@ impl Wanted {
                 .extend(schema::key_of(row).zip(cx.ledger.parse(expected).map(|it| (it, false))));
             ControlFlow::Continue(())
         });
+        true
     }
 
     /// Whether a page has the first of the `keys`, or more, each as the history has it. The caller must

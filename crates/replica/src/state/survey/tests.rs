@@ -91,7 +91,11 @@ fn a_survey_believes_no_unsealed_write_that_the_spill_the_store_or_the_history_m
     assert!(is_believed_after(&|it| it.note_written(sealed(2))));
     assert!(!is_believed_after(&|it| it.note_written(sealed(4))));
     assert!(!is_believed_after(&|it| it.note_spilled_write(&KEY.into())));
-    assert!(!is_believed_after(&|it| it.write_copied((Epoch(2), Timestamp(9)), Vec::new())));
+    assert!(!is_believed_after(&|it| it.write_copied(
+        ledgerline_samples::charter(),
+        Epoch(2),
+        Vec::new()
+    )));
 }
 
 #[test]

@@ -38,7 +38,7 @@ fn words_are_believed_until_rows_are_copied_or_writes_leave_memory() {
     let row = Stored::Record { stamp: Stamp::default(), value: "copied".into() };
     let copied = vec![schema::put(schema::keyed(DATA, KEY), &row)];
     assert_eq!(
-        are_believed_after(|it| it.write_copied((Epoch(0), Timestamp(0)), copied)),
+        are_believed_after(|it| it.write_copied(ledgerline_samples::charter(), Epoch(0), copied)),
         [false; 2]
     );
     assert_eq!(are_believed_after(|it| it.empty_for_copy(Epoch(0))), [false; 2]);
