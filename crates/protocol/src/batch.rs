@@ -131,6 +131,21 @@ impl SignedBatch {
         }
     }
 
+    /// Whether any of the `batches` that one `signer` sent has a signature that is wrong, which no honest one's has.
+    /// One that cannot be judged by the verifier's chain of charters is not wrong.
+    pub fn any_is_forged<'a>(
+        batches: impl Iterator<Item = &'a SignedBatch>,
+        signer: ReplicaId,
+        verifier: &mut Verifier,
+    ) -> bool {
+        let charter = verifier.charter();
+        let roots = batches.filter(|it| !it.is_made_by(signer, charter));
+        let root =
+            |it: &SignedBatch| verifier.root(signer, it.seated_at(charter), &it.tree.root).ok();
+        let roots = Vec::from_iter(roots.filter_map(root));
+        !verifier.are_good(roots)
+    }
+
     /// Checks that a key which has had the seat of `signer` signed it. Each of its statements counts
     /// only if the batch also [speaks for](Verified::speaks_for) that statement's time.
     pub fn verify(

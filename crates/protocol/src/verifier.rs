@@ -224,6 +224,12 @@ impl Verifier {
         }
     }
 
+    /// Whether all these `roots` are good. Those that are not known to be make one batch, whoever sent them.
+    pub(crate) fn are_good(&mut self, mut roots: Vec<Root>) -> bool {
+        roots.retain(|root| !self.good.contains(root));
+        roots.is_empty() || self.verify_roots(roots.into_iter())
+    }
+
     /// Checks that a replica of `shard` signed the statement with this digest, with the key that
     /// its seat has at the [time](crate::Statement::time) that the statement is `about`.
     pub fn check(

@@ -261,6 +261,45 @@ mod tests {
         assert_eq!(spent, [300, 200, 0]);
     }
 
+    /// How many of each peer's ten batches count, if the first peer spoils so many, and what was verified and failed.
+    fn heard(screen: &mut Screen, first_sequence: u64, spoilt: usize) -> ([usize; 2], u64, u64) {
+        let (peers, mut inbox) = ([1, 2].map(|seat| replica(0, seat)), Inbox::default());
+        for (place, sequence) in (first_sequence..).take(10).enumerate() {
+            let mut batches = peers.map(|peer| batch_of(peer, sequence));
+            Arc::make_mut(&mut batches[0]).ed25519[32] ^= u8::from(place < spoilt);
+            for (peer, batch) in peers.into_iter().zip(batches) {
+                inbox.push(peer.into(), Peer::Batch(batch).into());
+            }
+        }
+        let failures = screen.verifier.failures();
+        screen.check(&mut inbox);
+        let good = inbox.batches.drain(..).filter_map(|it| it.verified(charter()));
+        let seats = Vec::from_iter(good.map(|it| it.seat()));
+        let counts = peers.map(|peer| seats.iter().filter(|seat| **seat == peer.seat).count());
+        (counts, inbox.verifications, screen.verifier.failures() - failures)
+    }
+
+    #[test]
+    fn a_forgers_batches_stand_or_fall_together_and_take_no_others_with_them() {
+        let mut screen = screen_of(replica(0, 0));
+        assert_eq!(heard(&mut screen, 0, 1).0, [0, 10]);
+        assert_eq!(heard(&mut screen, 10, 10), ([0, 10], 20, 1));
+        assert_eq!(heard(&mut screen, 20, 1), ([0, 10], 20, 1));
+        assert_eq!(heard(&mut screen, 30, 0), ([10, 10], 20, 0));
+    }
+
+    #[test]
+    fn a_batch_under_a_longer_chain_is_no_forgery() {
+        let (mut screen, peer) = (screen_of(replica(0, 0)), replica(0, 1));
+        let mut ahead = Batch::clone(&batch_of(peer, 2));
+        ahead.viewpoint.chain = charter().version() + 1;
+        let batches = [batch_of(peer, 1), signer(peer).sign_batch(ahead).batch().clone()];
+        let inbox =
+            checked(&mut screen, peer.into(), batches.map(|it| Peer::Batch(it).into()).into());
+        let counts = inbox.batches.into_iter().map(|it| it.verified(charter()).is_some());
+        assert_eq!(Vec::from_iter(counts), [true, false]);
+    }
+
     #[test]
     fn evidence_that_was_screened_costs_the_tick_no_verification_and_a_flood_is_left_alone() {
         let header = payment().header;

@@ -88,6 +88,9 @@ impl SignatureChecks {
 
     /// Verifies those `batches` of our shard's replicas that have yet to be, and says how many were beyond their
     /// senders' budgets. They are verified together, and with all else that the `verifier` expects.
+    ///
+    /// A peer that has spoilt that has its batches verified apart, and loses them all if one is forged. So none costs a
+    /// verification of its own, which takes three times as long.
     pub fn verify_batches<'a>(
         &self,
         verifier: &mut Verifier,
@@ -106,8 +109,15 @@ impl SignatureChecks {
             hashed.push((arrived, signed));
         }
         verifier.verify_expected();
+        let mut has_forged = BySeat::<Option<bool>>::default();
+        for (ArrivedBatch { peer, .. }, _) in &hashed {
+            let sent = hashed.iter().filter(|(it, _)| it.peer == *peer).map(|(_, signed)| signed);
+            has_forged[peer.seat]
+                .get_or_insert_with(|| SignedBatch::any_is_forged(sent, *peer, verifier));
+        }
         for (arrived, signed) in hashed {
-            arrived.signed = signed.verify(arrived.peer, verifier).ok();
+            let signed = Some(signed).filter(|_| has_forged[arrived.peer.seat] == Some(false));
+            arrived.signed = signed.and_then(|it| it.verify(arrived.peer, verifier).ok());
             arrived.checked_under = under;
         }
         unpaid
