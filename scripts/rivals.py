@@ -87,6 +87,7 @@ def main() -> None:
     parser.add_argument("round_trip_ms")
     parser.add_argument("--rate", type=float, default=10, help="calls a second")
     parser.add_argument("--seconds", type=float, default=30)
+    parser.add_argument("--region-round-trip-ms", help="between the two shards' regions")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--binary", default="target/release/ledgerline")
     options = parser.parse_args()
@@ -96,6 +97,7 @@ def main() -> None:
         offered, seen = Path(folder, "trace"), Path(folder, "history")
         offered.write_text("".join(json.dumps(line) + "\n" for line in trace(calls)))
         flags = f"--json --shards 2 --liars silent --round-trip-ms {options.round_trip_ms}".split()
+        flags += ["--region-round-trip-ms", options.region_round_trip_ms or options.round_trip_ms]
         command = [options.binary, "bench", *flags, "--trace", str(offered), "--history", str(seen)]
         run = subprocess.run(command, capture_output=True, text=True, check=False)
         if not seen.exists():

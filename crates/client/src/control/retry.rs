@@ -234,11 +234,11 @@ impl Retry {
     }
 
     /// Fits a `pause` to the slots, given the replicas' `clock`. A write that has made way is back when the slot ends.
-    /// A call that `needs_slot` misses no slot by pausing, nor by an attempt that may run into one.
+    /// A call that needs a `slot_by` some time misses none by pausing, nor by an attempt that may run into one.
     pub fn fit_to_slot(
         &self,
         pause: Duration,
-        needs_slot: bool,
+        slot_by: Option<Timestamp>,
         (timing, clock): (&Timing, Timestamp),
     ) -> Duration {
         let slot = Priority::slot(timing, clock);
@@ -246,10 +246,10 @@ impl Retry {
         match (self.has_yielded, slot.contains(&clock)) {
             (true, true) => pause.min(slot.end.since(clock)),
             (true, false) => Duration::ZERO,
-            _ if !needs_slot || self.met_outage => pause,
+            _ if slot_by.is_none() || self.met_outage => pause,
             (false, true) => pause.min(BACK_OFF_FIRST),
             _ if pause + 2 * ran_for > begins_in
-                && self.ended + begins_in < self.deadlines.sending =>
+                && Some(self.ended + begins_in) < slot_by =>
             {
                 begins_in
             }
@@ -373,11 +373,12 @@ mod tests {
 
     #[test]
     fn pauses_are_fitted_to_the_slots() {
-        let fitted = |reason, needs_slot, clock_ms: u64| {
+        let fitted = |reason, needs_slot: bool, clock_ms: u64| {
+            let slot_by = needs_slot.then_some(Timestamp::NEVER);
             let (retry, clock) =
                 (after(&[(50, aborted(Some(reason)))], false), Timestamp(clock_ms * 1_000));
             retry
-                .fit_to_slot(Duration::from_millis(200), needs_slot, (&Timing::default(), clock))
+                .fit_to_slot(Duration::from_millis(200), slot_by, (&Timing::default(), clock))
                 .as_millis()
         };
         assert_eq!([100, 300, 500].map(|it| fitted(Reason::Priority, false, it)), [200, 100, 0]);

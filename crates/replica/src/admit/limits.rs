@@ -92,9 +92,9 @@ pub(super) const PAUSED_ITEMS: usize = 2_048;
 /// The keys and prefixes at which all of a member's calls may have priority.
 pub(super) const PRIORITY_KEYS: usize = 2_048;
 
-/// The writes of quiet keys that all scans' priorities together may refuse in one slot. A range can hold all of a
-/// shard's traffic, and one reader could otherwise waste two fifths of its time.
-pub(super) const QUIET_WRITES_REFUSED: usize = 32;
+/// The records that priority may close in one slot, half of them for any one member. A range can hold all of a shard's
+/// traffic, and one reader could otherwise waste two fifths of its time.
+pub(super) const CLOSED_RECORDS: usize = 128;
 
 /// The reservations that one member may have made, or renewed, within the life of one.
 pub(super) const RESERVED_KEYS: usize = 4_096;

@@ -1,16 +1,18 @@
 //! The keys at which calls that keep losing go before new writes.
 //!
 //! **Invariant: a priority can only turn a vote into a no, or put off a turn, and only in a [slot](Priority::slot).**
+//! It closes only busy records, only so many of them, and none to updates that are overdue.
 //! Nothing is granted, so there is nothing for replicas to agree on, and no answer rests on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use ledgerline_commit::{knob, trace};
 use ledgerline_protocol::{
-    Access, Address, Item, Key, MemberId, Part, Priority, Tag, Timestamp, Use,
+    Access, Address, Key, MemberId, Part, Priority, Tag, Timestamp, Use,
 };
 
-use super::limits::{PRIORITY_KEYS, QUIET_WRITES_REFUSED};
+use super::limits::{CLOSED_RECORDS, PRIORITY_KEYS};
 use super::{Allowance, Taken};
 
 /// A connection, and its number for the call.
@@ -28,17 +30,34 @@ struct Asked {
 struct Holders(BTreeMap<(Use, MemberId), usize>);
 
 impl Holders {
-    fn any(&self, how: Use) -> bool {
-        self.0.range((how, MemberId(0))..).next().is_some_and(|((it, _), _)| *it == how)
+    fn members(&self, how: Use) -> impl Iterator<Item = MemberId> {
+        self.0.range((how, MemberId(0))..=(how, MemberId(u16::MAX))).map(|((_, member), _)| *member)
     }
 }
 
-/// Why a part is to make way.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Bar {
-    /// It only writes quiet keys in a range that has priority, as an insert does.
-    QuietKey,
-    BusyKey,
+/// What priority has done in one slot.
+#[derive(Default)]
+struct Slot {
+    begins: Timestamp,
+    /// The records whose writes it has held up, and how many of them it was for each member.
+    closed: HashSet<Key>,
+    closed_for: HashMap<MemberId, usize>,
+    /// The records whose updates have no time to spare.
+    behind: HashSet<Key>,
+}
+
+impl Slot {
+    /// Each of the `members` may have as many records closed as can still be closed, so that one cannot use up all.
+    fn close(&mut self, key: &Key, mut members: impl Iterator<Item = MemberId>) -> bool {
+        if self.closed.contains(key) {
+            return members.next().is_some();
+        }
+        let left = knob("K_KEYS", CLOSED_RECORDS as u64) as usize - self.closed.len();
+        let has_room = |it: &MemberId| self.closed_for.get(it).copied().unwrap_or(0) < left;
+        let Some(member) = members.find(has_room) else { return false };
+        *self.closed_for.entry(member).or_default() += 1;
+        self.closed.insert(key.clone())
+    }
 }
 
 #[derive(Default)]
@@ -47,8 +66,7 @@ pub(crate) struct Priorities {
     lapses: BTreeSet<(Timestamp, Call)>,
     keys: HashMap<Key, Holders>,
     allowance: Allowance<PRIORITY_KEYS>,
-    /// When the latest slot began, and the writes of quiet keys that have been refused for it.
-    refused: (Timestamp, usize),
+    slot: Slot,
 }
 
 impl Priorities {
@@ -99,55 +117,60 @@ impl Priorities {
         self.end(call)
     }
 
-    /// Whether a part writes what some call has priority at, and is not itself such a call's. Those race each other,
-    /// or two that each read what the other writes would both lose the whole slot.
-    pub fn bar(
-        &self,
-        author: MemberId,
-        part: &Part,
-        is_busy: impl Fn(&Key) -> bool,
-    ) -> Option<Bar> {
-        let bars = part.items.iter().filter_map(|item| self.bar_item(item, &is_busy));
-        bars.max().filter(|_| !self.is_held_by(author, part))
+    /// Turns to the slot that `begins` then. That goes by our clock, or an author could begin the count again with
+    /// each stamp.
+    pub fn in_slot(&mut self, begins: Timestamp) -> &mut Priorities {
+        if self.slot.begins != begins {
+            self.slot = Slot { begins, ..Slot::default() };
+        }
+        self
     }
 
-    /// Once an update has kept losing too, the record's turns are all needed, and no reader may take any.
-    fn bar_item(&self, item: &Item, is_busy: impl Fn(&Key) -> bool) -> Option<Bar> {
-        let any = |name: &str, how| self.keys.get(name).is_some_and(|it| it.any(how));
-        let (key, is_blind) = (item.key.as_str(), item.read.is_none());
-        match item.access() {
-            Access::Read | Access::Add => None,
-            Access::Write if any(key, Use::Update) => is_blind.then_some(Bar::BusyKey),
-            Access::Write if any(key, Use::Read) || is_blind && any(key, Use::Wait) => {
-                Some(Bar::BusyKey)
-            }
-            Access::Write if item.key.prefixes().any(|it| any(it, Use::Scan)) => {
-                Some(if is_busy(&item.key) { Bar::BusyKey } else { Bar::QuietKey })
-            }
-            Access::Write => None,
+    /// An [overdue](Priority::overdue_at) update is in line at `key`. Readers get none of that record's time in this slot.
+    pub fn note_overdue(&mut self, key: &Key) {
+        if !self.slot.behind.contains(key) {
+            if self.keys.contains_key(key) { trace(format!("overdue {key} {}", self.slot.begins.0 / 1000)); }
+            self.slot.behind.insert(key.clone());
         }
     }
 
-    /// Counts one more write of quiet keys as refused in the slot that begins at `slot`, unless too many have been.
-    pub fn may_refuse_quiet_write(&mut self, slot: Timestamp) -> bool {
-        let so_far = if self.refused.0 == slot { self.refused.1 } else { 0 };
-        self.refused = (slot, so_far + 1);
-        so_far < QUIET_WRITES_REFUSED
+    pub fn note_caught_up(&mut self, key: &Key) {
+        self.slot.behind.remove(key);
     }
 
-    fn is_held_by(&self, author: MemberId, part: &Part) -> bool {
-        let read = part.items.iter().filter(|item| item.read.is_some());
-        let keys =
-            read.map(|it| (&it.key, if it.write.is_some() { Use::Update } else { Use::Read }));
-        let scans = part.scans.iter().map(|scan| (&scan.range.prefix, Use::Scan));
-        keys.chain(scans).any(|(key, how)| {
-            self.keys.get(key).is_some_and(|it| it.0.contains_key(&(how, author)))
-        })
+    /// Whether a part writes a busy record that is closed to it. Readers with priority race each other, or two that
+    /// each read what the other writes would both lose the whole slot. So do updates with priority.
+    pub fn bars(&mut self, author: MemberId, part: &Part, is_busy: impl Fn(&Key) -> bool) -> bool {
+        let holds = |key: &Key, how| self.keys.get(key).is_some_and(|it| it.0.contains_key(&(how, author)));
+        let read = |is_written| {
+            part.items.iter().filter(move |it| it.read.is_some() && it.write.is_some() == is_written)
+        };
+        if read(false).any(|item| holds(&item.key, Use::Read))
+            || part.scans.iter().any(|scan| holds(&scan.range.prefix, Use::Scan))
+        {
+            return false;
+        }
+        let is_update = read(true).any(|item| holds(&item.key, Use::Update));
+        if is_update && knob("K_UPD", 0) == 1 { return false; }
+        let mut writes = part.items.iter().filter(|item| item.access() == Access::Write);
+        writes.any(|item| self.closes(&item.key, item.read.is_none() && !is_update, &is_busy))
     }
 
-    /// Whether a turn at `key` would be of no use to anyone in a slot.
-    pub fn suspend_turns(&self, key: &Key) -> bool {
-        self.keys.get(key).is_some_and(|it| it.any(Use::Read) && !it.any(Use::Update))
+    /// Whether a write of `key` is to make way.
+    pub fn closes(&mut self, key: &Key, is_blind: bool, is_busy: impl Fn(&Key) -> bool) -> bool {
+        let holders = |name: &str, how| self.keys.get(name).into_iter().flat_map(move |it| it.members(how));
+        let scans = key.prefixes().flat_map(|prefix| holders(prefix, Use::Scan));
+        let readers = holders(key.as_str(), Use::Read).chain(scans);
+        let updates = [Use::Update, Use::Wait].into_iter().filter(|_| is_blind);
+        let mut members = readers.chain(updates.flat_map(|how| holders(key.as_str(), how))).peekable();
+        if knob("K_UPD", 0) == 1 && !is_blind && holders(key.as_str(), Use::Update).next().is_some() {
+            if members.peek().is_some() { trace(format!("updprio {key} {}", self.slot.begins.0 / 1000)); }
+            return false;
+        }
+        members.peek().is_some()
+            && (is_blind || !self.slot.behind.contains(key))
+            && is_busy(key)
+            && self.slot.close(key, members)
     }
 }
 

@@ -81,6 +81,11 @@ impl Timeouts {
         self.grace * READERS_WAIT_GRACES
     }
 
+    /// TEMP
+    pub fn slot_length(&self) -> Duration {
+        (self.round_trip * ledgerline_commit::knob("K_MULT", 12) as u32).clamp(Duration::from_millis(ledgerline_commit::knob("K_CAP", 400)), self.grace * 2)
+    }
+
     // Finishing. A shard's replicas take turns, so that the first spares the rest.
 
     /// For how long a held part is left to its author, if it is in someone's way.

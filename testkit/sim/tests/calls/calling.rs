@@ -232,7 +232,7 @@ impl Calls {
             Next::Contest { yields: false } if setback.is_race() => Duration::ZERO,
             _ => call.retry.pause(self.random.random()),
         };
-        let begins_at = now + call.retry.fit_to_slot(pause, false, (&timing, now));
+        let begins_at = now + call.retry.fit_to_slot(pause, None, (&timing, now));
         call.stage = Stage::BeginsAt(begins_at);
         if begins_at >= call.retry.deadlines.sending {
             let cause = call.retry.cause();

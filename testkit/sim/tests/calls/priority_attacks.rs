@@ -46,7 +46,7 @@ impl Attack {
             Then::Nothing => return None,
             Then::Deserts => Target::Key(KEY.into()),
             Then::TakesTurn { has_true_age, .. } => {
-                let since = if has_true_age { world.now() } else { Timestamp(0) };
+                let since = if has_true_age { world.now() } else { Timestamp(world.now().0.saturating_sub(1_000 * ledgerline_commit::knob("K_LIE", 1 << 50))) };
                 Target::Turn { key: KEY.into(), since }
             }
         };
@@ -81,7 +81,8 @@ impl Attack {
         let mut reads = Vec::<(MemberId, Ticket)>::new();
         for time in 0..12_000 {
             // Each begins again once a second.
-            if let Some(member) = (0..HOSTILE).find(|it| time % 1_000 == 29 * it) {
+            let gap = ledgerline_commit::knob("K_SPREAD", 29) as u16;
+            if let Some(member) = (0..HOSTILE).find(|it| time % 1_000 == gap * it) {
                 let member = MemberId(HONEST + member);
                 self.ask(&mut calls.world, member);
                 reads.extend(self.read(&mut calls.world, member).map(|ticket| (member, ticket)));
@@ -90,13 +91,16 @@ impl Attack {
                 let read = calls.world.done(*ticket).cloned();
                 read.map(|read| self.act(&mut calls.world, *member, read)).is_none()
             });
-            if calls.random.random_ratio(1, 9 * round_trip_ms as u32) {
+            if calls.random.random_ratio(1, ledgerline_commit::knob("K_LOAD", 9) as u32 * round_trip_ms as u32) {
                 let member = calls.random.random_range(0..HONEST);
                 calls.start(member, [KEY.into()]);
             }
             calls.tick();
         }
         let ended = calls.finish();
+        let mut took = Vec::from_iter(ended.iter().map(|it| it.took.as_millis()));
+        took.sort();
+        ledgerline_commit::trace(format!("RUN {:?}/{}/{:?} {round_trip_ms} {level:?} {} {} {took:?}", self.how, self.replicas, self.then, errors(&ended).len(), ended.len()));
         (errors(&ended).len(), ended.len())
     }
 
@@ -167,4 +171,16 @@ fn nor_do_they_over_several_seeds() {
         failed <= control + calls / 40,
         "bug 593: {failed} of {calls} failed, against {control}"
     );
+}
+
+#[test]
+fn experiment() {
+    let knob = ledgerline_commit::knob;
+    let turn = |writes, has_true_age| Then::TakesTurn { writes, has_true_age };
+    let then = [Then::Nothing, Then::Deserts, turn(false, true), turn(false, false), turn(true, true), turn(true, false)][knob("K_THEN", 0) as usize];
+    let level = if knob("K_LEVEL", 3) == 3 { Level::THIRD } else { Level::SECOND };
+    let how = [Use::Read, Use::Update, Use::Scan][knob("K_HOW", 0) as usize];
+    for seed in 4..4 + knob("K_SEEDS", 4) {
+        Attack { how, replicas: knob("K_REPLICAS", 6) as usize, then }.run_all(level, seed);
+    }
 }

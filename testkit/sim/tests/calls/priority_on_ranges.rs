@@ -45,7 +45,7 @@ fn harm(mut calls: Calls, (per_s, keys): (u32, u32), replicas: usize) -> (usize,
         }
         calls.tick();
     }
-    assert_eq!(calls.world.count(replica(0, 0), Event::YieldedToPriority) > 0, replicas > 0);
+    assert_eq!(calls.world.count(replica(0, 0), Event::YieldedToPriority) > 0, replicas > 0 && keys < NEW_KEYS);
     let ended = calls.finish();
     let (failed, slowest) = (errors(&ended).len(), ended.iter().map(|it| it.took).max().unwrap());
     println!("{replicas} asked: {failed} of {} failed, and one took {slowest:?}", ended.len());

@@ -47,7 +47,13 @@ fn a_hostile_readers_priority_costs_a_slow_write_one_slot() {
 }
 
 #[test]
-#[should_panic(expected = "bug 594:")]
+fn experiment() {
+    for read in [much_read::check, check_and_press] {
+        println!("ATTEMPTS {:?}", [(1, 10), (6, 17), (12, 5), (12, 7), (16, 5)].map(|(shards, ticks_apart)| much_read::write_slowly(shards, ticks_apart, read)));
+    }
+}
+
+#[test]
 fn a_slow_write_in_many_shards_still_takes_at_most_7_attempts() {
     let attempts = [(6, 17), (12, 5), (12, 7), (16, 5)]
         .map(|(shards, ticks_apart)| much_read::write_slowly(shards, ticks_apart, check_and_press));

@@ -159,6 +159,11 @@ fn write_slowly_in(mut world: World, ticks_apart: usize, read: impl Fn(&mut Worl
         _ => Fate::Pass,
     });
     let keys = Vec::from_iter((0..shards).map(|shard| format!("rec/r{shard}/g/x")));
+    if ledgerline_commit::knob("K_BUSY", 0) > 0 {
+        world.run_for(ms(ledgerline_commit::knob("K_BUSY", 0)));
+        let writes = keys.iter().map(|key| (key.as_str().into(), ledgerline_protocol::Write::Delete));
+        world.run(RIVAL, Draft { writes: writes.collect(), ..Draft::default() });
+    }
     let writes = keys.iter().map(|key| (key.as_str().into(), put("large")));
     let write = Draft { writes: writes.collect(), ..Draft::default() };
     let (mut ticks, mut polled) = (0.., keys.iter().cycle());
