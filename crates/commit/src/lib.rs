@@ -37,16 +37,3 @@ pub use health::QueueDelay;
 pub use read::{Breadth, PARKED_FOR};
 pub use session::{Session, Step};
 pub use txn::Goal;
-
-/// TEMP
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-/// TEMP
-pub fn trace(line: String) {
-    use std::io::Write;
-    if let Ok(path) = std::env::var("K_TRACE") {
-        let mut file = std::fs::OpenOptions::new().create(true).append(true).open(path).unwrap();
-        file.write_all((line + "\n").as_bytes()).unwrap();
-    }
-}

@@ -9,7 +9,7 @@ use crate::encoding::at_most;
 use crate::limits::PART_KEYS;
 use crate::{Key, KeyRange, Target, Timestamp, Timing};
 
-/// A slot is the first so many graces in every so many. It must hold a read and a check, after the writes that are
+/// A slot is at most the first so many graces in every so many. It must hold a read and a check, after the writes that are
 /// under way have been decided. A call must also meet two slots or more before its time is up.
 const SLOT_GRACES: u32 = 2;
 const SLOT_EVERY_GRACES: u32 = 5;
@@ -26,7 +26,7 @@ pub enum Use {
     /// It reads the record and writes it, and goes before the writes that have not read it. Those that have
     /// [take turns](Target::Turn).
     Update,
-    /// The key is the prefix of a range that it scans. It goes before every write under that prefix.
+    /// The key is the prefix of a range that it scans. It goes before the writes of busy records under that prefix.
     Scan,
     /// Its read of the record is held up, and it may yet turn out to update it. So it takes no one's turn, and goes
     /// only before the writes that have not read the record.
@@ -53,6 +53,12 @@ impl Priority {
         let last = Timestamp(time.0 - time.0 % (every.as_micros() as u64).max(1));
         let start = if time < last + length { last } else { last + every };
         start..start + length
+    }
+
+    /// When the slot that `time` is in may next end. Replicas that are close to each other end it after one grace.
+    pub fn may_end_at(timing: &Timing, time: Timestamp) -> Timestamp {
+        let Range { start, end } = Priority::slot(timing, time);
+        Some(start + timing.grace()).filter(|soonest| time < *soonest).unwrap_or(end)
     }
 
     /// For how long rivals may keep a call before it asks. Another's slot alone does not keep it for longer.

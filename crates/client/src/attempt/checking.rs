@@ -55,7 +55,7 @@ impl Run<'_> {
         let counters = reads.seen.iter().filter(is_counter);
         let counters = BTreeMap::from_iter(counters.map(|(key, it)| (key.clone(), it.clone())));
         let has_help = !counters.is_empty() || self.losses.needs_slot();
-        let tries = if self.losses.needs_slot() { ledgerline_commit::knob("K_STALE", 100) as u32 } else if has_help { STALE_CHECKS_WITH_HELP } else { STALE_CHECKS };
+        let tries = if has_help { STALE_CHECKS_WITH_HELP } else { STALE_CHECKS };
         if self.checks.stale < tries {
             let busy = counters.keys().filter(|_| self.checks.stale >= STALE_CHECKS_BEFORE_PAUSE);
             match self.check(&draft, busy.cloned().collect()).await? {

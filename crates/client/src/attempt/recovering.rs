@@ -25,11 +25,6 @@ impl Run<'_> {
             self.found_absent = None;
         }
         let next = self.retry.after(&setback, self.call.take_waited_for_key(), now());
-        if rw_set.writes.is_empty() {
-            let (t, ms) = (self.link.now().0 / 1000, |it| now().since(it).as_millis() as u64);
-            ledgerline_commit::trace(format!("lost {} n={} age={} began={} ran={} read={} keys={} prio={} stale={} {:?} {:?} {:?} failed_read={}",
-                self.retry.called_at.0, self.retry.attempts, ms(self.retry.called_at), t - ms(self.retry.began), ms(self.retry.began), self.checks.ran_for.as_millis(), rw_set.seen.len(), self.losses.needs_slot(), self.checks.stale, (setback.source == Source::Check, setback.source == Source::Votes), setback.reason, setback.error, rw_set.failed_read.is_some()));
-        }
         if let Next::Contest { .. } = next {
             self.note_loss(&setback, rw_set);
         }
@@ -95,12 +90,8 @@ impl Run<'_> {
     async fn back_off(&self, pauses: bool) -> Result<(), Error> {
         let pause = if pauses { self.retry.pause(rand::random()) } else { Duration::ZERO };
         let clock = (self.link.charter().timing(), self.link.now());
-        let slot_by = self.losses.needs_slot().then(|| if ledgerline_commit::knob("K_BY", 1) == 1 { self.reading_deadline() } else { self.retry.deadlines.sending });
-        let mut pause = self.retry.fit_to_slot(pause, slot_by, clock);
-        let slot = ledgerline_protocol::Priority::slot(clock.0, clock.1);
-        if ledgerline_commit::knob("K_ONLY", 0) == 1 && self.checks.is_timed && slot_by > Some(now() + slot.start.since(clock.1)) {
-            pause = slot.start.since(clock.1);
-        }
+        let slot_by = self.losses.needs_slot().then(|| self.reading_deadline());
+        let pause = self.retry.fit_to_slot(pause, slot_by, clock);
         if now() + pause >= self.reading_deadline()
             && !self.checks.is_confirmed(self.retry.attempts + 1)
         {

@@ -149,10 +149,7 @@ impl View {
 
     /// Reads a record that the attempt may want. If that fails, so will the attempt's own read.
     pub(super) async fn prefetch(&self, key: &Key) {
-        let began = self.member.link.now().0 / 1000;
         if let Ok(entry) = self.member.link.read_key(self.target(key), &self.reading).await {
-            let took = self.member.link.now().0 / 1000 - began;
-            if began % 1000 < 50 && took > 250 { ledgerline_commit::trace(format!("slow {key} {began} {took}")); }
             self.rw_set().known.insert(key.clone(), entry);
         }
     }

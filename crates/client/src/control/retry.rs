@@ -91,8 +91,8 @@ pub struct Retry {
     was_stale: bool,
     /// The races that it has lost to other clients.
     losses: u32,
-    /// Whether the latest attempt made way for another call's priority, which is no such loss.
-    has_yielded: bool,
+    /// The latest attempts in a row that made way for another call's priority, which is no such loss.
+    yielded: u32,
     blamed: Blamed,
     /// The latest want of a quorum, and how long the call has waited for quorums in all.
     waited_out: Option<(Outage, Duration)>,
@@ -114,7 +114,7 @@ impl Retry {
             uncovered: 0,
             was_stale: false,
             losses: 0,
-            has_yielded: false,
+            yielded: 0,
             blamed: Blamed::Outage(Outage::Late),
             waited_out: None,
             met_no_room: false,
@@ -171,7 +171,8 @@ impl Retry {
         if source != Source::Sibling {
             self.was_stale = source == Source::Votes && reason == Some(Reason::StaleRead);
         }
-        self.has_yielded = reason == Some(Reason::Priority);
+        let has_yielded = reason == Some(Reason::Priority);
+        self.yielded = if has_yielded { self.yielded + 1 } else { 0 };
         let was_overtaken = reason == Some(Reason::Overtaken);
         match (error, source) {
             (_, Source::Batch { .. }) if now >= self.deadlines.sending => Next::Fail(self.cause()),
@@ -182,8 +183,8 @@ impl Retry {
             (Error::Conflict, Source::Sibling) => Next::Queue,
             (Error::Conflict, _) => {
                 let yields = was_overtaken && self.overtaken > 0;
-                self.losses += u32::from(!self.has_yielded && reason != Some(Reason::Uncovered));
-                self.lose_race(was_aborted && !self.was_stale && !self.has_yielded, now);
+                self.losses += u32::from(!has_yielded && reason != Some(Reason::Uncovered));
+                self.lose_race(was_aborted && !self.was_stale && !has_yielded, now);
                 Next::Contest { yields }
             }
             (Error::Unavailable(Outage::Overloaded | Outage::Late), _) => Next::Fail(self.cause()),
@@ -233,8 +234,9 @@ impl Retry {
         self.losses >= if is_late { 1 } else { LOSSES_BEFORE_PRIORITY }
     }
 
-    /// Fits a `pause` to the slots, given the replicas' `clock`. A write that has made way is back when the slot ends.
-    /// A call that needs a `slot_by` some time misses none by pausing, nor by an attempt that may run into one.
+    /// Fits a `pause` to the slots, given the replicas' `clock`. A write that has made way is back when the slot ends,
+    /// and after a second refusal no sooner, since each costs the shard a vote. A call that needs a `slot_by` some time misses
+    /// none by pausing, nor by an attempt that may run into one.
     pub fn fit_to_slot(
         &self,
         pause: Duration,
@@ -243,14 +245,13 @@ impl Retry {
     ) -> Duration {
         let slot = Priority::slot(timing, clock);
         let (begins_in, ran_for) = (slot.start.since(clock), self.ended.since(self.began));
-        match (self.has_yielded, slot.contains(&clock)) {
-            (true, true) => pause.min(slot.end.since(clock)),
-            (true, false) => Duration::ZERO,
+        match (self.yielded, slot.contains(&clock)) {
+            (1, true) => pause.min(slot.end.since(clock)),
+            (2.., true) => Priority::may_end_at(timing, clock).since(clock),
+            (1.., false) => Duration::ZERO,
             _ if slot_by.is_none() || self.met_outage => pause,
-            (false, true) => pause.min(BACK_OFF_FIRST),
-            _ if pause + 2 * ran_for > begins_in
-                && Some(self.ended + begins_in) < slot_by =>
-            {
+            (0, true) => pause.min(BACK_OFF_FIRST),
+            _ if pause + 2 * ran_for > begins_in && Some(self.ended + begins_in) < slot_by => {
                 begins_in
             }
             _ => pause,
@@ -387,6 +388,27 @@ mod tests {
             [2, 200, 250, 100]
         );
         assert_eq!([100, 900].map(|it| fitted(Reason::StaleRead, false, it)), [200; 2]);
+    }
+
+    /// Bug 591.
+    #[test]
+    fn a_write_that_has_made_way_twice_waits_until_the_slot_may_end() {
+        let retry = after(&vec![(10, aborted(Some(Reason::Priority))); 2], false);
+        let fitted = |clock_ms: u64| {
+            let clock = (&Timing::default(), Timestamp(clock_ms * 1_000));
+            retry.fit_to_slot(BACK_OFF_FIRST, None, clock).as_millis()
+        };
+        assert_eq!([30, 250, 500].map(fitted), [170, 150, 0]);
+    }
+
+    /// Bug 681.
+    #[test]
+    fn a_reader_waits_for_a_slot_for_as_long_as_it_may_read() {
+        let retry = after(&[(2_900, aborted(Some(Reason::StaleRead)))], false);
+        let (timing, pause) = (Timing::default(), Duration::from_millis(400));
+        let fitted = |by| retry.fit_to_slot(pause, Some(by), (&timing, Timestamp(800_000)));
+        assert_eq!(fitted(retry.deadlines.outcome), Duration::from_millis(200));
+        assert_eq!(fitted(retry.deadlines.sending), pause);
     }
 
     #[test]

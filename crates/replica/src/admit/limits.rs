@@ -94,7 +94,15 @@ pub(super) const PRIORITY_KEYS: usize = 2_048;
 
 /// The records that priority may close in one slot, half of them for any one member. A range can hold all of a shard's
 /// traffic, and one reader could otherwise waste two fifths of its time.
-pub(super) const CLOSED_RECORDS: usize = 128;
+pub(super) const CLOSED_RECORDS: usize = 64;
+
+/// The round trips for which a slot closes a record, though never for less than a grace, which a distant reader needs.
+/// The writes that are under way take up to six, and a read, a check and the end of its priority take three more.
+pub(super) const SLOT_ROUND_TRIPS: u32 = 12;
+
+/// The age of a call at which its update waits for readers' priority no longer. It has then sat through a whole slot
+/// and as long again. It must be short of the second after which a line lets its reads go, to race.
+pub(super) const OVERDUE_GRACES: u32 = 4;
 
 /// The reservations that one member may have made, or renewed, within the life of one.
 pub(super) const RESERVED_KEYS: usize = 4_096;

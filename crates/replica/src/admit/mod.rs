@@ -39,8 +39,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 use ledgerline_protocol::{
-    Access, Address, Charter, Check, Decision, Endorsement, Header, Key, MemberId, Part, Party,
-    Pause, Priority, Reason, ReplicaId, ShardId, Stamp, Terms, Timestamp, Timing, Value, encode,
+    Access, Address, Charter, Check, Decision, Endorsement, Header, Item, Key, MemberId, Part,
+    Party, Pause, Reason, ReplicaId, ShardId, Stamp, Terms, Timestamp, Timing, Value, encode,
 };
 
 use crate::safety::vote_rules::Validity;
@@ -329,20 +329,19 @@ impl Policy {
     ) -> Result<(), Objection> {
         let (author, ts) = (header.author(), header.ts());
         if self.priorities.is_empty()
-            || !Priority::slot(timing, ts).contains(&ts)
+            || !self.timeouts.slot(timing, ts).contains(&ts)
             || usage.queued_at.is_some()
-            || ts >= Priority::slot(timing, ts).start + self.timeouts.slot_length()
         {
             return Ok(());
         }
+        // No one can read a reserved record until a write of it commits, so its turns go on.
         let reservations = self.reservations(now);
-        let mut writes = part.items.iter().filter(|item| item.access() == Access::Write);
+        let is_awaited = |write: &Item| {
+            reservations.owner(&write.key).is_some_and(|it| it == author || write.read.is_some())
+        };
         let is_exempt = part.charter_record().is_some()
-            || writes.any(|item| reservations.owner(&item.key) == Some(author));
-        let is_exempt = is_exempt || ledgerline_commit::knob("K_RES", 1) == 1 && part.items.iter().any(|item| item.access() == Access::Write && item.read.is_some() && reservations.owner(&item.key).is_some());
-        let priorities = self.priorities.in_slot(Priority::slot(timing, clock).start);
-        if is_exempt { ledgerline_commit::trace(format!("reserved {} {}", part.items[0].key, ts.0 / 1000)); }
-        let yields = !is_exempt && priorities.bars(author, part, is_busy);
+            || part.items.iter().filter(|item| item.access() == Access::Write).any(is_awaited);
+        let yields = !is_exempt && self.priorities.at(timing, clock).bars(author, part, is_busy);
         if yields { Err(Objection::Abort(Reason::Priority)) } else { Ok(()) }
     }
 

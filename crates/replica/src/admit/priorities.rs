@@ -7,9 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
-use ledgerline_commit::{knob, trace};
 use ledgerline_protocol::{
-    Access, Address, Key, MemberId, Part, Priority, Tag, Timestamp, Use,
+    Access, Address, Key, MemberId, Part, Priority, Tag, Timestamp, Timing, Use,
 };
 
 use super::limits::{CLOSED_RECORDS, PRIORITY_KEYS};
@@ -30,6 +29,10 @@ struct Asked {
 struct Holders(BTreeMap<(Use, MemberId), usize>);
 
 impl Holders {
+    fn has(&self, how: Use, member: MemberId) -> bool {
+        self.0.contains_key(&(how, member))
+    }
+
     fn members(&self, how: Use) -> impl Iterator<Item = MemberId> {
         self.0.range((how, MemberId(0))..=(how, MemberId(u16::MAX))).map(|((_, member), _)| *member)
     }
@@ -39,7 +42,7 @@ impl Holders {
 #[derive(Default)]
 struct Slot {
     begins: Timestamp,
-    /// The records whose writes it has held up, and how many of them it was for each member.
+    /// The records whose writes it has held up, and how many of those for each member.
     closed: HashSet<Key>,
     closed_for: HashMap<MemberId, usize>,
     /// The records whose updates have no time to spare.
@@ -50,9 +53,9 @@ impl Slot {
     /// Each of the `members` may have as many records closed as can still be closed, so that one cannot use up all.
     fn close(&mut self, key: &Key, mut members: impl Iterator<Item = MemberId>) -> bool {
         if self.closed.contains(key) {
-            return members.next().is_some();
+            return true;
         }
-        let left = knob("K_KEYS", CLOSED_RECORDS as u64) as usize - self.closed.len();
+        let left = CLOSED_RECORDS - self.closed.len();
         let has_room = |it: &MemberId| self.closed_for.get(it).copied().unwrap_or(0) < left;
         let Some(member) = members.find(has_room) else { return false };
         *self.closed_for.entry(member).or_default() += 1;
@@ -117,56 +120,48 @@ impl Priorities {
         self.end(call)
     }
 
-    /// Turns to the slot that `begins` then. That goes by our clock, or an author could begin the count again with
-    /// each stamp.
-    pub fn in_slot(&mut self, begins: Timestamp) -> &mut Priorities {
+    /// Turns to the slot of our `clock`. By stamps, an author could begin the count again with each.
+    pub fn at(&mut self, timing: &Timing, clock: Timestamp) -> &mut Priorities {
+        let begins = Priority::slot(timing, clock).start;
         if self.slot.begins != begins {
             self.slot = Slot { begins, ..Slot::default() };
         }
         self
     }
 
-    /// An [overdue](Priority::overdue_at) update is in line at `key`. Readers get none of that record's time in this slot.
+    /// An overdue update is in line at `key`, so readers get none of that record's time.
     pub fn note_overdue(&mut self, key: &Key) {
-        if !self.slot.behind.contains(key) {
-            if self.keys.contains_key(key) { trace(format!("overdue {key} {}", self.slot.begins.0 / 1000)); }
-            self.slot.behind.insert(key.clone());
-        }
+        self.slot.behind.insert(key.clone());
     }
 
     pub fn note_caught_up(&mut self, key: &Key) {
         self.slot.behind.remove(key);
     }
 
-    /// Whether a part writes a busy record that is closed to it. Readers with priority race each other, or two that
-    /// each read what the other writes would both lose the whole slot. So do updates with priority.
+    /// Whether a part writes a record that is closed to it. Readers with priority race each other, or two that each
+    /// read what the other writes would both lose the whole slot. So do updates with priority.
     pub fn bars(&mut self, author: MemberId, part: &Part, is_busy: impl Fn(&Key) -> bool) -> bool {
-        let holds = |key: &Key, how| self.keys.get(key).is_some_and(|it| it.0.contains_key(&(how, author)));
-        let read = |is_written| {
-            part.items.iter().filter(move |it| it.read.is_some() && it.write.is_some() == is_written)
-        };
-        if read(false).any(|item| holds(&item.key, Use::Read))
-            || part.scans.iter().any(|scan| holds(&scan.range.prefix, Use::Scan))
+        let holds = |key: &Key, how| self.keys.get(key).is_some_and(|it| it.has(how, author));
+        let reads = part.items.iter().filter(|it| it.read.is_some());
+        if reads.clone().any(|it| it.write.is_none() && holds(&it.key, Use::Read))
+            || part.scans.iter().any(|it| holds(&it.range.prefix, Use::Scan))
         {
             return false;
         }
-        let is_update = read(true).any(|item| holds(&item.key, Use::Update));
-        if is_update && knob("K_UPD", 0) == 1 { return false; }
+        let is_update = reads.clone().any(|it| it.write.is_some() && holds(&it.key, Use::Update));
         let mut writes = part.items.iter().filter(|item| item.access() == Access::Write);
         writes.any(|item| self.closes(&item.key, item.read.is_none() && !is_update, &is_busy))
     }
 
-    /// Whether a write of `key` is to make way.
+    /// Whether a write of `key` is to make way. A new key never is, though it be in a range that has priority: a member
+    /// may list all that others write for it, and could hold up every such transaction.
     pub fn closes(&mut self, key: &Key, is_blind: bool, is_busy: impl Fn(&Key) -> bool) -> bool {
-        let holders = |name: &str, how| self.keys.get(name).into_iter().flat_map(move |it| it.members(how));
-        let scans = key.prefixes().flat_map(|prefix| holders(prefix, Use::Scan));
-        let readers = holders(key.as_str(), Use::Read).chain(scans);
-        let updates = [Use::Update, Use::Wait].into_iter().filter(|_| is_blind);
-        let mut members = readers.chain(updates.flat_map(|how| holders(key.as_str(), how))).peekable();
-        if knob("K_UPD", 0) == 1 && !is_blind && holders(key.as_str(), Use::Update).next().is_some() {
-            if members.peek().is_some() { trace(format!("updprio {key} {}", self.slot.begins.0 / 1000)); }
-            return false;
-        }
+        let ways: &[Use] =
+            if is_blind { &[Use::Read, Use::Update, Use::Wait] } else { &[Use::Read] };
+        let names = ways.iter().map(|how| (key.as_str(), *how));
+        let names = names.chain(key.prefixes().map(|prefix| (prefix, Use::Scan)));
+        let holders = names.filter_map(|(name, how)| Some(self.keys.get(name)?.members(how)));
+        let mut members = holders.flatten().peekable();
         members.peek().is_some()
             && (is_blind || !self.slot.behind.contains(key))
             && is_busy(key)

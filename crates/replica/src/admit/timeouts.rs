@@ -1,14 +1,15 @@
 //! For how long a replica waits for anything. Each time is in graces, so that a charter for a slower network stretches
 //! it, or in round trips to our peers, so that distance and load do.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_protocol::{Stamp, Timestamp};
+use ledgerline_protocol::{Priority, Stamp, Timestamp, Timing};
 
 use super::limits::{
     BACKLOG_GRACES, FINISHER_GRACES, FINISHING_ROUND_TRIPS, IDLE_GRACES, KEY_ROUND_TRIPS,
-    KEY_WAIT_GRACES, READERS_WAIT_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS,
-    WAIT_ROUND_TRIPS, WRITE_GRACES,
+    KEY_WAIT_GRACES, OVERDUE_GRACES, READERS_WAIT_GRACES, SLOT_ROUND_TRIPS, UNDER_WAY_ROUND_TRIPS,
+    URGENT_GRACES, URGENT_ROUND_TRIPS, WAIT_ROUND_TRIPS, WRITE_GRACES,
 };
 use crate::safety::lease::LEASE;
 
@@ -81,9 +82,17 @@ impl Timeouts {
         self.grace * READERS_WAIT_GRACES
     }
 
-    /// TEMP
-    pub fn slot_length(&self) -> Duration {
-        (self.round_trip * ledgerline_commit::knob("K_MULT", 12) as u32).clamp(Duration::from_millis(ledgerline_commit::knob("K_CAP", 400)), self.grace * 2)
+    /// The part of the [slot](Priority::slot) of `time` in which priority binds here: what a reader needs, and no more.
+    pub fn slot(&self, timing: &Timing, time: Timestamp) -> Range<Timestamp> {
+        let Range { start, end } = Priority::slot(timing, time);
+        start
+            ..(start + self.round_trip * SLOT_ROUND_TRIPS)
+                .clamp(Priority::may_end_at(timing, start), end)
+    }
+
+    /// When the update of a call that began at `since` is **overdue**, and goes before readers with priority.
+    pub fn overdue_at(&self, since: Timestamp) -> Timestamp {
+        since + self.grace * OVERDUE_GRACES
     }
 
     // Finishing. A shard's replicas take turns, so that the first spares the rest.

@@ -88,14 +88,17 @@ pub(super) fn may_update(cx: &Context, member: MemberId, key: &Key) -> bool {
 }
 
 /// Until when no turn is given, because its write would be refused for a reader's priority. That goes by the write's
-/// stamp, so the last turn before a slot is lost. One that has the key reserved is not refused.
+/// stamp, so the last turn before a slot is lost. No update of a reserved key is refused.
 fn suspended_until(cx: &mut Context, key: &Key) -> Option<Timestamp> {
-    let slot = Priority::slot(cx.charter.timing(), cx.clock);
-    let slot = slot.start..slot.start + cx.policy.timeouts.slot_length();
-    let is_busy = |key: &_| cx.ledger.locks().changes(key).next().is_some();
-    let is_suspended = slot.contains(&cx.clock)
-        && cx.policy.reservations(cx.now).owner(key).is_none()
-        && cx.policy.priorities.in_slot(slot.start).closes(key, false, is_busy);
+    let (timing, policy) = (cx.charter.timing(), &mut cx.policy);
+    let slot = policy.timeouts.slot(timing, cx.clock);
+    let is_suspended = !policy.priorities.is_empty()
+        && slot.contains(&cx.clock)
+        && policy.reservations(cx.now).owner(key).is_none()
+        && policy
+            .priorities
+            .at(timing, cx.clock)
+            .closes(key, false, |it| cx.ledger.locks().is_busy(it));
     is_suspended.then(|| cx.now + slot.end.since(cx.clock))
 }
 
@@ -181,7 +184,10 @@ impl Lines {
             let line = self.lines.get_mut(&key).expect("only a line is due");
             match line.advance(cx, table, &key, &mut self.called) {
                 Some(at) => self.wake(&key, at.max(cx.now + Duration::from_micros(1))),
-                None => _ = self.lines.remove(&key),
+                None => {
+                    self.lines.remove(&key);
+                    cx.policy.priorities.note_caught_up(&key);
+                }
             }
         }
         cx.charge_for_checking();
@@ -220,11 +226,8 @@ impl Line {
         if cx.now >= self.expires_at {
             self.dismiss(cx.now, called);
         }
-        if !cx.policy.priorities.is_empty() && self.overdue_at(cx).is_some_and(|at| at <= cx.clock) {
-            let slot = Priority::slot(cx.charter.timing(), cx.clock);
-            if slot.start <= cx.clock + Duration::from_millis(ledgerline_commit::knob("K_GAP", 600)) {
-                cx.policy.priorities.in_slot(slot.start).note_overdue(key);
-            }
+        if !cx.policy.priorities.is_empty() && self.overdue_at(cx) <= cx.clock {
+            cx.policy.priorities.at(cx.charter.timing(), cx.clock).note_overdue(key);
         }
         if !self.counters.is_empty() {
             let first = first_undecided(cx, key).filter(|add| !is_stuck(table, *add));
@@ -251,19 +254,14 @@ impl Line {
             }
             None => again_at = self.call_next(cx, key, called),
         }
-        if (150..400).contains(&(cx.clock.0 / 1000 % 1000)) && !self.readers.is_empty() {
-            let w = cx.ledger.locks().last_writer(key).map(|it| (it.ts.0 / 1000, table.get(it).map(|it| it.lock)));
-            let closes = cx.policy.priorities.closes(key, true, |_| true);
-            ledgerline_commit::trace(format!("held {key} {} seat={} w={w:?} turn={:?} upd={} res={:?} closes={closes}", cx.clock.0 / 1000, cx.me.seat.index(), self.turn.as_ref().map(|it| (it.holder.is_some(), it.began_at.0 / 1000)), self.updaters.len(), cx.policy.reservations(cx.now).owner(key)));
-        }
         let is_empty = self.queues().iter().all(|it| it.is_empty()) && self.turn.is_none();
         (!is_empty).then_some(self.expires_at.min(again_at.unwrap_or(Timestamp::NEVER)))
     }
 
-    /// When the oldest update in line is overdue, by the shard's clock.
-    fn overdue_at(&self, cx: &Context) -> Option<Timestamp> {
-        let (since, ..) = self.updaters.keys().next()?;
-        Some(*since + Duration::from_millis(ledgerline_commit::knob("K_AGE", 800)))
+    /// When the oldest update in line is overdue, by the shard's clock. A false age only takes time from readers.
+    fn overdue_at(&self, cx: &Context) -> Timestamp {
+        let oldest = self.updaters.keys().next();
+        oldest.map_or(Timestamp::NEVER, |(since, ..)| cx.policy.timeouts.overdue_at(*since))
     }
 
     fn call_next(
@@ -287,10 +285,11 @@ impl Line {
             self.dismiss(Timestamp::NEVER, called);
         }
         if self.turn.is_none() {
-            if ledgerline_commit::knob("K_NARROW", 1) == 1 && self.overdue_at(cx).is_none_or(|at| at > cx.clock) {
+            let overdue_at = self.overdue_at(cx);
+            if cx.clock < overdue_at {
                 cx.policy.priorities.note_caught_up(key);
             }
-            if let Some(overdue_at) = self.overdue_at(cx)
+            if !self.updaters.is_empty()
                 && let Some(resumes_at) = suspended_until(cx, key)
             {
                 let resumes_at = resumes_at.min(cx.now + overdue_at.since(cx.clock));

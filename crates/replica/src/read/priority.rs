@@ -44,11 +44,11 @@ fn has_right(cx: &Context, member: MemberId, key: &Key, how: Use) -> bool {
         && (how != Use::Update || may_update(cx, member, key))
 }
 
-/// Whether it has a write that is not sealed yet. No call is starved at any other key, so no one may hold up its writes.
+/// No call is starved at a key that is not busy, so no one may hold up its writes.
 fn is_busy(cx: &Context, key: &Key, how: Use) -> bool {
     let locks = cx.ledger.locks();
     match how {
-        Use::Read | Use::Update | Use::Wait => locks.changes(key).next().is_some(),
+        Use::Read | Use::Update | Use::Wait => locks.is_busy(key),
         Use::Scan => locks.written_in(&KeyRange::prefix(key.clone())).next().is_some(),
     }
 }

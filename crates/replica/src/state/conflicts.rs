@@ -120,6 +120,11 @@ impl KeyTable {
         undecided.find(|(_, lock)| *lock == Lock::Prepared).map(|(stamp, _)| stamp)
     }
 
+    /// Whether `key` has a write that is not sealed yet.
+    pub fn is_busy(&self, key: &Key) -> bool {
+        self.changes(key).next().is_some()
+    }
+
     /// The undecided transactions that would change `key`, and the newest that has.
     pub fn changes<'a>(&'a self, key: &Key) -> impl Iterator<Item = (Stamp, Lock)> {
         let on_key = |on: OnKey<'a>| {

@@ -98,7 +98,6 @@ pub(super) fn admit_to_keys(
     case: Case,
 ) -> Result<(), Objection> {
     let Case { handle, header, part, .. } = case;
-    if ledgerline_commit::knob("K_LAST", 1) == 0 { yield_to_priority(cx, table, case)?; }
     // The locks are counted, and not visited.
     let locks = if case.locks == Quick::AskExactly { cx.ledger.locks().count(part) } else { 0 };
     waiting::require_unswamped(cx, table, case, locks)?;
@@ -108,10 +107,15 @@ pub(super) fn admit_to_keys(
         .inspect_err(|_| waiting::say_blocked(cx, &table[handle]))
 }
 
-/// Whether a part that the voting rules would let in is to make way. One that they turn away wins its reservation.
-pub(super) fn yield_to_priority(cx: &mut Context, table: &Table, case: Case) -> Result<(), Objection> {
+/// Whether a part that the voting rules would let in is to make way. One that readers turn away never gets here, and
+/// so wins its reservation.
+pub(super) fn yield_to_priority(
+    cx: &mut Context,
+    table: &Table,
+    case: Case,
+) -> Result<(), Objection> {
     let Case { handle, header, part, .. } = case;
     let (usage, time) = (&table[handle].pending.usage, (cx.charter.timing(), cx.now, cx.clock));
-    let is_busy = |key: &_| cx.ledger.locks().changes(key).next().is_some();
+    let is_busy = |key: &_| cx.ledger.locks().is_busy(key);
     cx.policy.yield_to_priority((header, part), usage, is_busy, time)
 }

@@ -322,7 +322,7 @@ fn admit_and_rule(
         ruling => ruling,
     };
     let rivals = keys.rivals;
-    if ledgerline_commit::knob("K_LAST", 1) == 1 && matches!(ruling, Ruling::Yes(_) | Ruling::WaitFor(_)) {
+    if matches!(ruling, Ruling::Yes(_) | Ruling::WaitFor(_)) {
         admission::yield_to_priority(cx, table, case)?;
     }
     waiting::review(cx, table, case, &rivals, &ruling)?;

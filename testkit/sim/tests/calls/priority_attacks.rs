@@ -5,9 +5,10 @@ use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
     Answer, Draft, Level, MemberId, Query, ShardId, Target, Timestamp, Use, Write,
 };
-use ledgerline_sim::{Setup, Ticket, World, replica};
+use ledgerline_sim::{Setup, Ticket, World, ms, replica};
 use rand::{RngExt, SeedableRng};
 
+use crate::calling::Ended;
 use crate::{calls_in, errors};
 
 const KEY: &str = "rec/r0/busy/x";
@@ -46,7 +47,7 @@ impl Attack {
             Then::Nothing => return None,
             Then::Deserts => Target::Key(KEY.into()),
             Then::TakesTurn { has_true_age, .. } => {
-                let since = if has_true_age { world.now() } else { Timestamp(world.now().0.saturating_sub(1_000 * ledgerline_commit::knob("K_LIE", 1 << 50))) };
+                let since = if has_true_age { world.now() } else { Timestamp(0) };
                 Target::Turn { key: KEY.into(), since }
             }
         };
@@ -72,8 +73,14 @@ impl Attack {
         }
     }
 
-    /// The honest updates that fail, and all of them. They keep the record busy for about a third of the time.
-    fn run(&self, level: Level, liar: LiarKind, round_trip_ms: u64, seed: u64) -> (usize, usize) {
+    /// The honest updates, of which one begins every so many round trips.
+    fn run(
+        &self,
+        level: Level,
+        liar: LiarKind,
+        (round_trip_ms, every): (u64, u32),
+        seed: u64,
+    ) -> Vec<Ended> {
         let setup = Setup { seed, members: HONEST + HOSTILE, level, ..Setup::default() };
         let mut calls = calls_in(setup, round_trip_ms);
         calls.random = SeedableRng::seed_from_u64(seed);
@@ -81,8 +88,7 @@ impl Attack {
         let mut reads = Vec::<(MemberId, Ticket)>::new();
         for time in 0..12_000 {
             // Each begins again once a second.
-            let gap = ledgerline_commit::knob("K_SPREAD", 29) as u16;
-            if let Some(member) = (0..HOSTILE).find(|it| time % 1_000 == gap * it) {
+            if let Some(member) = (0..HOSTILE).find(|it| time % 1_000 == 29 * it) {
                 let member = MemberId(HONEST + member);
                 self.ask(&mut calls.world, member);
                 reads.extend(self.read(&mut calls.world, member).map(|ticket| (member, ticket)));
@@ -91,23 +97,21 @@ impl Attack {
                 let read = calls.world.done(*ticket).cloned();
                 read.map(|read| self.act(&mut calls.world, *member, read)).is_none()
             });
-            if calls.random.random_ratio(1, ledgerline_commit::knob("K_LOAD", 9) as u32 * round_trip_ms as u32) {
+            if calls.random.random_ratio(1, every * round_trip_ms as u32) {
                 let member = calls.random.random_range(0..HONEST);
                 calls.start(member, [KEY.into()]);
             }
             calls.tick();
         }
-        let ended = calls.finish();
-        let mut took = Vec::from_iter(ended.iter().map(|it| it.took.as_millis()));
-        took.sort();
-        ledgerline_commit::trace(format!("RUN {:?}/{}/{:?} {round_trip_ms} {level:?} {} {} {took:?}", self.how, self.replicas, self.then, errors(&ended).len(), ended.len()));
-        (errors(&ended).len(), ended.len())
+        calls.finish()
     }
 
-    /// The same, summed over three distances.
+    /// Those that fail, and all of them, over three distances. They keep the record busy for about a third of the time.
     fn run_all(&self, level: Level, seed: u64) -> (usize, usize) {
         let runs = [(LiarKind::Abort, 10), (LiarKind::Silent, 30), (LiarKind::Abort, 70)];
-        let runs = runs.map(|(liar, round_trip_ms)| self.run(level, liar, round_trip_ms, seed));
+        let runs =
+            runs.map(|(liar, round_trip_ms)| self.run(level, liar, (round_trip_ms, 9), seed));
+        let runs = runs.map(|ended| (errors(&ended).len(), ended.len()));
         println!("{self:?} at {level}: {runs:?}");
         runs.into_iter().fold((0, 0), |sum, run| (sum.0 + run.0, sum.1 + run.1))
     }
@@ -118,6 +122,25 @@ fn readers_that_never_give_up_their_priority_fail_no_update() {
     for (how, replicas) in [(Use::Read, 6), (Use::Scan, 6), (Use::Read, 2), (Use::Read, 3)] {
         assert_eq!(Attack { how, replicas, then: Then::Nothing }.run_all(Level::THIRD, 0).0, 0);
     }
+}
+
+#[test]
+fn nor_any_at_a_record_that_has_less_time_to_spare_than_a_slot() {
+    for (round_trip_ms, replicas) in [(10, 6), (30, 6), (30, 2), (70, 6), (70, 3)] {
+        let attack = Attack { how: Use::Read, replicas, then: Then::Nothing };
+        let ended = attack.run(Level::THIRD, LiarKind::Silent, (round_trip_ms, 4), 0);
+        assert_eq!(errors(&ended), []);
+    }
+}
+
+#[test]
+fn between_close_replicas_they_delay_no_update_by_more_than_300_ms() {
+    let attack = Attack { how: Use::Read, replicas: 6, then: Then::Nothing };
+    let [control, slowest] = [Level::SECOND, Level::THIRD].map(|level| {
+        let ended = attack.run(level, LiarKind::Abort, (10, 9), 0);
+        ended.iter().map(|it| it.took).max().unwrap()
+    });
+    assert!(slowest <= control + ms(300), "{slowest:?}, against {control:?}");
 }
 
 #[test]
@@ -157,9 +180,8 @@ fn nor_do_those_with_false_ages() {
     assert_no_worse_with_priority(true, false);
 }
 
-/// One seed hides the difference in the twentieth that is allowed.
+/// Bug 593. One seed would hide a difference in the twentieth that is allowed.
 #[test]
-#[should_panic(expected = "bug 593:")]
 fn nor_do_they_over_several_seeds() {
     let then = Then::TakesTurn { writes: true, has_true_age: false };
     let [(control, calls), (failed, _)] = [Level::SECOND, Level::THIRD].map(|level| {
@@ -167,20 +189,5 @@ fn nor_do_they_over_several_seeds() {
             (4..8).map(|seed| Attack { how: Use::Read, replicas: 6, then }.run_all(level, seed));
         runs.fold((0, 0), |sum, run| (sum.0 + run.0, sum.1 + run.1))
     });
-    assert!(
-        failed <= control + calls / 40,
-        "bug 593: {failed} of {calls} failed, against {control}"
-    );
-}
-
-#[test]
-fn experiment() {
-    let knob = ledgerline_commit::knob;
-    let turn = |writes, has_true_age| Then::TakesTurn { writes, has_true_age };
-    let then = [Then::Nothing, Then::Deserts, turn(false, true), turn(false, false), turn(true, true), turn(true, false)][knob("K_THEN", 0) as usize];
-    let level = if knob("K_LEVEL", 3) == 3 { Level::THIRD } else { Level::SECOND };
-    let how = [Use::Read, Use::Update, Use::Scan][knob("K_HOW", 0) as usize];
-    for seed in 4..4 + knob("K_SEEDS", 4) {
-        Attack { how, replicas: knob("K_REPLICAS", 6) as usize, then }.run_all(level, seed);
-    }
+    assert!(failed <= control + calls / 40, "{failed} of {calls} failed, against {control}");
 }

@@ -45,7 +45,10 @@ fn harm(mut calls: Calls, (per_s, keys): (u32, u32), replicas: usize) -> (usize,
         }
         calls.tick();
     }
-    assert_eq!(calls.world.count(replica(0, 0), Event::YieldedToPriority) > 0, replicas > 0 && keys < NEW_KEYS);
+    assert_eq!(
+        calls.world.count(replica(0, 0), Event::YieldedToPriority) > 0,
+        replicas > 0 && keys < NEW_KEYS
+    );
     let ended = calls.finish();
     let (failed, slowest) = (errors(&ended).len(), ended.iter().map(|it| it.took).max().unwrap());
     println!("{replicas} asked: {failed} of {} failed, and one took {slowest:?}", ended.len());
@@ -53,15 +56,15 @@ fn harm(mut calls: Calls, (per_s, keys): (u32, u32), replicas: usize) -> (usize,
 }
 
 #[track_caller]
-fn assert_only_late(calls: Calls, per_s: u32, replicas: usize) {
-    let (failed, slowest) = harm(calls, (per_s, NEW_KEYS), replicas);
+fn assert_only_late(calls: Calls, load: (u32, u32), replicas: usize) {
+    let (failed, slowest) = harm(calls, load, replicas);
     assert!(failed == 0 && slowest < ms(2_000), "{failed} failed, and one took {slowest:?}");
 }
 
 #[test]
 fn writes_in_many_shards_are_only_late() {
     for (round_trip_ms, replicas) in [(10, 6), (70, 2)] {
-        assert_only_late(calls_in(setup(8), round_trip_ms), 10, replicas);
+        assert_only_late(calls_in(setup(8), round_trip_ms), (10, 50), replicas);
     }
 }
 
@@ -73,34 +76,37 @@ fn so_are_those_of_distant_members_whose_clocks_are_wrong() {
         .replicas()
         .zip(0..)
         .for_each(|(it, seat)| calls.world.set_clock(it, seat * 40 - 100));
-    assert_only_late(calls, 50, 6);
+    assert_only_late(calls, (50, 250), 6);
 }
 
 /// Two replicas split the votes. Bug 591.
 #[test]
 fn so_are_writes_of_new_keys_at_the_full_rate() {
     for replicas in [2, 6] {
-        assert_only_late(loaded_shard(LiarKind::Silent), 400, replicas);
+        assert_only_late(loaded_shard(LiarKind::Silent), (400, NEW_KEYS), replicas);
     }
 }
 
 #[test]
 fn and_at_half_of_it_if_the_liar_helps_to_split_their_votes() {
-    assert_only_late(loaded_shard(LiarKind::Abort), 200, 3);
+    assert_only_late(loaded_shard(LiarKind::Abort), (200, NEW_KEYS), 3);
 }
 
 #[test]
-#[should_panic(expected = "bug 591:")]
 fn and_at_all_of_it() {
     let failed = |replicas| harm(loaded_shard(LiarKind::Abort), (400, NEW_KEYS), replicas).0;
     assert_eq!(failed(0), 0);
-    assert_eq!(failed(3), 0, "bug 591: split votes cost more than the shard has to spare");
+    assert_eq!(failed(3), 0, "split votes cost more than the shard has to spare");
 }
 
 #[test]
-#[should_panic(expected = "bug 591:")]
 fn and_so_are_writes_of_busy_keys_that_nearly_fill_a_shard() {
     let failed = |replicas| harm(loaded_shard(LiarKind::Silent), (300, 500), replicas).0;
     assert_eq!(failed(0), 0);
-    assert_eq!(failed(6), 0, "bug 591: the shard saves nothing in two fifths of its time");
+    assert_eq!(failed(6), 0, "the shard saves nothing in two fifths of its time");
+}
+
+#[test]
+fn even_if_the_liar_helps_to_split_their_votes() {
+    assert_eq!(harm(loaded_shard(LiarKind::Abort), (300, 500), 3).0, 0);
 }

@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 
 use ledgerline_client::Error;
 use ledgerline_commit::{Breadth, Done};
-use ledgerline_protocol::{Answer, Check, Draft, Level, MemberId, Query, Target, Use, Version};
+use ledgerline_protocol::{
+    Answer, Check, Draft, KeyRange, Level, MemberId, Query, Scan, Target, Use, Version,
+    scan_version,
+};
 use ledgerline_sim::{Setup, Ticket, ms, replica};
 use rand::RngExt;
 
@@ -134,16 +137,20 @@ fn past_that_limit_they_end_as_conflicts_and_in_nothing_else() {
     assert!(errors.len() < ended.len() * 4 / 5);
 }
 
-/// Reads and checks both `keys` with priority, for as long as a call may. Says whether that was cleared.
-fn read_beside(calls: &mut Calls, keys: [&str; 2], offer: impl Fn(&mut Calls)) -> bool {
-    let (reader, deadline) = (MemberId(39), calls.world.now() + ms(4_500));
-    let wait = |calls: &mut Calls, ticket| loop {
+fn wait_beside(calls: &mut Calls, ticket: Ticket, offer: impl Fn(&mut Calls)) -> Done {
+    loop {
         if let Some(done) = calls.world.done(ticket) {
             return done.clone();
         }
         offer(calls);
         calls.tick();
-    };
+    }
+}
+
+/// Reads and checks both `keys` with priority, for as long as a call may. Says whether that was cleared.
+fn read_beside(calls: &mut Calls, keys: [&str; 2], offer: impl Fn(&mut Calls)) -> bool {
+    let (reader, deadline) = (MemberId(39), calls.world.now() + ms(4_500));
+    let wait = |calls: &mut Calls, ticket| wait_beside(calls, ticket, &offer);
     while calls.world.now() < deadline {
         calls.world.ask_for_priority(
             reader,
@@ -191,5 +198,50 @@ fn records_whose_updates_keep_them_mostly_busy_can_be_read_together() {
 #[test]
 #[should_panic(expected = "bug 590:")]
 fn so_can_records_that_are_offered_more_updates_than_they_take() {
-    assert_eq!(reads_beside_updates(100), [true; 4], "bug 590: their updates have priority too");
+    assert_eq!(reads_beside_updates(100), [true; 4], "bug 590: their updates are always overdue");
+}
+
+/// Whether a scan with priority is cleared, beside a put every 20 ms to one of so many `keys` in its range.
+fn scans_beside_puts(keys: u64) -> bool {
+    const PREFIX: &str = "rec/r0/busy/";
+    let (mut calls, reader) = (two_shards(10), MemberId(39));
+    let offer = |calls: &mut Calls| {
+        let time = calls.world.now().0 / 1_000;
+        if time.is_multiple_of(20) {
+            let put = calls.world.put(MemberId(0), &format!("{PREFIX}{}", time / 20 % keys), "");
+            calls.world.start_commit(&put);
+        }
+    };
+    for _ in 0..500 {
+        offer(&mut calls);
+        calls.tick();
+    }
+    let (range, deadline) = (KeyRange::prefix(PREFIX), calls.world.now() + ms(4_500));
+    while calls.world.now() < deadline {
+        calls.world.ask_for_priority(reader, u64::MAX, vec![(PREFIX.into(), Use::Scan)]);
+        let target = Target::Range { range: range.clone().into(), limit: 1_000 };
+        let ticket = calls.world.start_read(reader, Query { target, at: None }, Breadth::Wide);
+        let Done::Read(Ok(Answer::Rows { rows, .. })) = wait_beside(&mut calls, ticket, offer)
+        else {
+            continue;
+        };
+        let scans = vec![Scan { range: range.clone(), version: scan_version(&rows) }];
+        let check = Check::new(calls.world.now(), [].into(), scans);
+        let ticket = calls.world.start_check(reader, check);
+        if let Done::Checked(Ok(_)) = wait_beside(&mut calls, ticket, offer) {
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn a_range_of_records_that_are_rewritten_all_the_time_can_be_scanned() {
+    assert!(scans_beside_puts(10));
+}
+
+#[test]
+#[should_panic(expected = "bug 680:")]
+fn so_can_one_that_gets_new_records_all_the_time() {
+    assert!(scans_beside_puts(u64::MAX), "bug 680: priority refuses no insert");
 }

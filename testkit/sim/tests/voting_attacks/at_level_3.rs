@@ -21,10 +21,10 @@ mod reserving;
 #[path = "turns.rs"]
 mod turns;
 
-use ledgerline_protocol::{Draft, Level, ReplicaId};
-use ledgerline_sim::{Setup, World};
+use ledgerline_protocol::{Draft, Level, ReplicaId, Write};
+use ledgerline_sim::{Setup, World, ms};
 
-use crate::script::{ATTACKER, seats};
+use crate::script::*;
 
 fn setup() -> Setup {
     Setup { level: Level::THIRD, ..Setup::default() }
@@ -46,16 +46,27 @@ fn a_hostile_readers_priority_costs_a_slow_write_one_slot() {
     assert!(attempts <= 2 + 2, "{attempts}");
 }
 
-#[test]
-fn experiment() {
-    for read in [much_read::check, check_and_press] {
-        println!("ATTEMPTS {:?}", [(1, 10), (6, 17), (12, 5), (12, 7), (16, 5)].map(|(shards, ticks_apart)| much_read::write_slowly(shards, ticks_apart, read)));
-    }
-}
+/// With the ticks between two reads.
+const MANY_SHARDS: [(u16, usize); 4] = [(6, 17), (12, 5), (12, 7), (16, 5)];
 
 #[test]
 fn a_slow_write_in_many_shards_still_takes_at_most_7_attempts() {
-    let attempts = [(6, 17), (12, 5), (12, 7), (16, 5)]
+    let attempts = MANY_SHARDS
         .map(|(shards, ticks_apart)| much_read::write_slowly(shards, ticks_apart, check_and_press));
-    assert!(attempts.iter().all(|it| *it <= 7), "bug 594: {attempts:?} attempts");
+    assert!(attempts.iter().all(|it| *it <= 7), "{attempts:?} attempts");
+}
+
+/// Its keys have just been deleted, which leaves them absent, and in priority's reach.
+#[test]
+fn and_so_does_one_of_busy_keys_whenever_it_begins() {
+    let attempts = [0, 250, 500, 750].map(|begins_ms| {
+        MANY_SHARDS.map(|(shards, ticks_apart)| {
+            let mut world = World::new(Setup { shards, ..setup() });
+            world.run_for(ms(begins_ms));
+            let writes = (0..shards).map(|it| (format!("rec/r{it}/g/x").into(), Write::Delete));
+            world.run(RIVAL, Draft { writes: writes.collect(), ..Draft::default() });
+            much_read::write_slowly_in(world, ticks_apart, check_and_press)
+        })
+    });
+    assert!(attempts.as_flattened().iter().all(|it| *it <= 7), "bug 594: {attempts:?} attempts");
 }

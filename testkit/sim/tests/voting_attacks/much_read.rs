@@ -152,18 +152,17 @@ pub(super) fn write_slowly(
     write_slowly_in(World::new(Setup { shards, ..setup() }), ticks_apart, read)
 }
 
-fn write_slowly_in(mut world: World, ticks_apart: usize, read: impl Fn(&mut World, Draft)) -> u32 {
+pub(super) fn write_slowly_in(
+    mut world: World,
+    ticks_apart: usize,
+    read: impl Fn(&mut World, Draft),
+) -> u32 {
     let shards = world.charter().shards().len();
     world.rule(|packet| match packet.request() {
         Some(Request::Prepare { header, .. }) if header.author() == HONEST => Fate::Delay(ms(300)),
         _ => Fate::Pass,
     });
     let keys = Vec::from_iter((0..shards).map(|shard| format!("rec/r{shard}/g/x")));
-    if ledgerline_commit::knob("K_BUSY", 0) > 0 {
-        world.run_for(ms(ledgerline_commit::knob("K_BUSY", 0)));
-        let writes = keys.iter().map(|key| (key.as_str().into(), ledgerline_protocol::Write::Delete));
-        world.run(RIVAL, Draft { writes: writes.collect(), ..Draft::default() });
-    }
     let writes = keys.iter().map(|key| (key.as_str().into(), put("large")));
     let write = Draft { writes: writes.collect(), ..Draft::default() };
     let (mut ticks, mut polled) = (0.., keys.iter().cycle());

@@ -1,11 +1,15 @@
 //! What a member's priority can do to others' writes, and what it cannot.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
-    Decision, Draft, Kind, Level, MemberId, Phase, Priority, Reason, Request, Revocation,
-    TableTerms, Use, Version, Write,
+    Answer, Decision, Draft, Kind, Level, MemberId, Phase, Priority, Query, Reason, Request,
+    Revocation, TableTerms, Target, Timestamp, Use, Version, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms, raw, trade_tables};
+use ledgerline_sim::{Setup, Weather, World, ms, raw, trade_tables};
 
 use crate::script::*;
 
@@ -80,22 +84,89 @@ fn two_calls_that_each_read_what_the_other_updates_do_not_refuse_each_other() {
     world.run(HONEST, draft([(X, x), (Y, y)], [(Y, put("updated"))]));
 }
 
+/// The times in their second at which writes are stamped that a hostile reader has refused.
+fn refused_at_ms(round_trip_ms: u64) -> BTreeSet<u64> {
+    let mut world = world();
+    world.set_weather(Weather { latency: ms(round_trip_ms) / 2, ..Weather::default() });
+    world.run_for(ms(2_000));
+    make_busy(&mut world, X);
+    let mut refused = BTreeSet::new();
+    for call in 0..60 {
+        // That is 25 ms into each twentieth of a second in turn.
+        let ts = Timestamp((world.now() + ms(200)).0.next_multiple_of(1_000_000))
+            + ms(25 + call % 20 * 50);
+        world.run_for((ts - ms(100)).since(world.now()));
+        ask(&mut world, ATTACKER, call, &[(X, Use::Read), (GROUP, Use::Scan)]);
+        let write = world.build_at(HONEST, &blind(X), ts);
+        if matches!(world.commit(&write), Done::Aborted { .. }) {
+            refused.insert(ts.0 / 1_000 % 1_000);
+            world.run_for(ms(400));
+            world.run(HONEST, blind(X));
+        }
+    }
+    refused
+}
+
 #[test]
-fn however_often_it_is_asked_for_it_refuses_only_the_writes_of_400_ms_in_each_second() {
+fn however_often_it_is_asked_for_it_refuses_only_the_writes_of_200_ms_in_each_second() {
+    for round_trip_ms in [2, 10] {
+        assert_eq!(refused_at_ms(round_trip_ms), [25, 75, 125, 175].into());
+    }
+}
+
+#[test]
+fn or_of_400_ms_between_distant_replicas() {
+    assert_eq!(refused_at_ms(70), [25, 75, 125, 175, 225, 275, 325, 375].into());
+}
+
+/// Takes a turn at [`X`] for a call that is `age` old, as a slot begins. Returns when that came, in its second.
+fn update_beside_a_reader(world: &mut World, age: Duration) -> Duration {
+    run_to_next_slot(world);
+    let began = world.now();
+    ask(world, ATTACKER, 0, &[(X, Use::Read)]);
+    let query = Query { target: Target::Turn { key: X.into(), since: began - age }, at: None };
+    let Done::Read(Ok(Answer::Entry(entry))) = world.read(HONEST, query, Breadth::Wide) else {
+        panic!("it has no turn");
+    };
+    let waited = world.now().since(began);
+    world.run(HONEST, draft([(X, entry.version())], [(X, put("updated"))]));
+    waited
+}
+
+/// Bug 593.
+#[test]
+fn an_update_waits_for_readers_only_until_its_call_is_800_ms_old() {
     let mut world = world();
     make_busy(&mut world, X);
-    let mut refused = 0;
-    for call in 0..60 {
-        let next = world.now() + ms(50);
-        ask(&mut world, ATTACKER, call, &[(X, Use::Read), (GROUP, Use::Scan)]);
-        let write = world.build(HONEST, &blind(X));
-        world.commit(&write);
-        let is_refused = world.outcome(&write.header) == Some(Decision::Abort);
-        assert_eq!(is_refused, write.header.ts().0 % 1_000_000 < 400_000);
-        refused += u32::from(is_refused);
-        world.run_for(next.since(world.now()));
+    for (age, turn_at) in [(0, 200), (700, 100), (800, 0), (60_000, 0)] {
+        let waited = update_beside_a_reader(&mut world, ms(age));
+        assert!((ms(turn_at)..ms(turn_at + 20)).contains(&waited), "{age} ms old: {waited:?}");
     }
-    assert_eq!(refused, 24);
+}
+
+/// Bug 681.
+#[test]
+fn readers_have_the_rest_of_that_slot_and_yield_to_no_update_for_its_priority_alone() {
+    let mut world = world();
+    make_busy(&mut world, X);
+    update_beside_a_reader(&mut world, ms(800));
+    let read = world.get(HONEST, X).version();
+    ask(&mut world, HONEST, 0, &[(X, Use::Update)]);
+    assert_yields(&mut world, HONEST, draft([(X, read)], [(X, put("updated"))]));
+}
+
+/// Bug 681. Readers wait for such a record to be written, so to refuse its updates would cost them the slot.
+#[test]
+fn anyone_may_update_a_record_that_is_reserved() {
+    let mut world = world();
+    let read = make_busy(&mut world, X);
+    ask(&mut world, ATTACKER, 0, &[(X, Use::Read)]);
+    let late = world.build(RIVAL, &blind(X));
+    world.run_for(ms(20));
+    world.check(ATTACKER, &draft([(X, read)], [])).unwrap();
+    assert_eq!(world.abort_reason(&late), Reason::Overtaken);
+    assert_yields(&mut world, HONEST, blind(X));
+    world.run(HONEST, draft([(X, read)], [(X, put("updated"))]));
 }
 
 #[test]
@@ -168,18 +239,15 @@ fn a_member_has_priority_at_no_more_than_2048_keys() {
     assert_yields(&mut world, HONEST, blind(X));
 }
 
-/// The range is what counts as busy, since a scan loses to an insert as it does to an update.
+/// Bug 591.
 #[test]
-fn one_unsealed_write_puts_the_quiet_keys_of_its_range_in_a_scans_reach_and_no_others() {
+fn a_scan_reaches_only_the_busy_records_of_its_range() {
     let mut world = world();
+    make_busy(&mut world, "rec/r0/g2/y");
     make_busy(&mut world, X);
-    ask(
-        &mut world,
-        ATTACKER,
-        0,
-        &[(GROUP, Use::Scan), ("rec/r0/", Use::Scan), ("rec/", Use::Scan)],
-    );
-    assert_yields(&mut world, HONEST, blind(Y));
+    ask(&mut world, ATTACKER, 0, &[GROUP, "rec/r0/", "rec/"].map(|it| (it, Use::Scan)));
+    assert_yields(&mut world, HONEST, blind(X));
+    world.run(HONEST, blind(Y));
     world.run(HONEST, blind("rec/r0/g2/y"));
 }
 
@@ -265,20 +333,21 @@ fn a_restart_forgets_a_priority_and_not_the_no_that_it_caused() {
 
 /// Bug 591.
 #[test]
-fn all_scans_together_refuse_32_writes_of_quiet_keys_in_a_slot_and_any_number_of_busy_ones() {
+fn one_member_closes_32_records_in_a_slot_and_each_other_half_of_the_rest_of_64() {
     let mut world = world();
-    make_busy(&mut world, X);
-    for slot in 0..2 {
-        [ATTACKER, RIVAL].into_iter().for_each(|it| ask(&mut world, it, 0, &[(GROUP, Use::Scan)]));
-        let writes = (0..50).map(|it| world.build(HONEST, &blind(&format!("{GROUP}{slot}-{it}"))));
-        let writes = Vec::from_iter(writes);
+    for (slot, (members, closed)) in [(1, 32), (1, 32), (2, 48)].into_iter().enumerate() {
+        let keys = Vec::from_iter((0..200).map(|it| format!("{GROUP}{slot}-{it}")));
+        let writes = keys.iter().map(|key| (key.as_str().into(), put("first"))).collect();
+        world.run(HONEST, Draft { writes, ..Draft::default() });
+        run_to_next_slot(&mut world);
+        [ATTACKER, RIVAL][..members]
+            .iter()
+            .for_each(|it| world.press((*it, 0), &[(GROUP, Use::Scan)], seats(0)));
+        world.run_for(ms(5));
+        let writes = Vec::from_iter(keys.iter().map(|key| world.build(HONEST, &blind(key))));
         writes.iter().for_each(|it| world.send(raw(HONEST), seats(0)[0], prepare(it)));
         world.run_for(ms(20));
         let votes = writes.iter().map(|it| world.vote(seats(0)[0], &it.header));
-        assert_eq!(votes.filter(|it| *it == Some(Decision::Abort)).count(), 32);
-        let busy = world.build(HONEST, &blind(X));
-        world.prepare(&busy, [seats(0)[0]]);
-        assert_eq!(world.vote(seats(0)[0], &busy.header), Some(Decision::Abort));
-        run_to_next_slot(&mut world);
+        assert_eq!(votes.filter(|it| *it == Some(Decision::Abort)).count(), closed);
     }
 }
