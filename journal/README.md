@@ -145,6 +145,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Finding out why a call failed, or was slow](finding-out-why.md)
 - [Precedence for a call that keeps losing](precedence.md). *Left out,* for [priority in fixed slots](priority.md)
 - [An independent check of priority](checking-priority.md)
+- [Bounding what priority can take](bounding-priority.md)
 - [An independent check of the windows](checking-the-windows.md)
 - [An independent check of changed tests](changed-tests.md)
 - [One client on several threads](lanes.md)

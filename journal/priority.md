@@ -1,5 +1,7 @@
 # Priority in fixed slots
 
+[A later entry](bounding-priority.md) shortens the slots, and has the present rules and figures.
+
 **The problem.** A [turn](turns.md) delays a read but binds no vote, so a blind write always landed between a read and its
 check ([bug 166](bugs/166-starved-reader.md)). It did not take a hot record. With 20 records that were each written 5 times a
 second, calls that read 2 to 20 of them in several steps were saved 45% of the time at a round trip of 10 ms, and 29% at 30.

@@ -5,10 +5,12 @@
 **How it shows.** One record is offered 60 updates a second at a round trip of 10 ms, on a busy machine where it takes 20.
 Of 37 calls that read it and then another, 27 were saved. The build before priority saved 20.
 
-**Cause.** Its updates wait for over 400 ms, so they have priority too, and a reader's then refuses none of them.
+**Cause.** One of its updates is always over 800 ms old, and a reader's priority then refuses none of them.
 
 **Why that is so.** When a reader's priority outranked them, 34 hostile members took 40% of a record's time, and 28% of its
 honest updates failed where none had. Alternate slots for readers and for updates would halve that cost, and were not built.
+At a full record, any time for readers comes out of updates, and a replica cannot tell an honest reader from a hostile one. So
+this cannot be closed while hostile readers are to fail no update: [the two were measured](../bounding-priority.md).
 A snapshot reads such a record without conflict.
 
 **Test.** `so_can_records_that_are_offered_more_updates_than_they_take` is expected to fail. At three quarters of the capacity,

@@ -1,6 +1,6 @@
 # 591. One reader's priority on a wide range could waste two fifths of a shard
 
-**Open in part.** [An independent check](../checking-priority.md) found it.
+[An independent check](../checking-priority.md) found it.
 
 **How it showed.** In the simulator, a shard that holds 400 calls a second was offered that many, each at a new key of one
 range. One member that only read sent two requests for priority a second. Of 3,200 calls 936 failed, or 1,589 if it asked three
@@ -9,13 +9,14 @@ replicas and the liar voted no. With no attacker, none did.
 **Cause.** One unsealed write makes a whole range busy, and a scan's priority then refused every write in it. So it was not true
 that a quiet key was out of reach. The refused writes all come back when the slot ends.
 
-**Fix.** All scans together refuse at most 32 writes of quiet keys in a slot. The same runs then lose none, and 72. The price is
-that a scan beside more inserts than that, or beside an attacker who uses up the 32, can lose to inserts as it does at level 2.
+**First fix.** All scans together refused at most 32 writes of quiet keys in a slot. That left 72 failures where the liar split
+the votes, and 281 of 2,390 where the shard's traffic rewrote 500 keys. It also left Harbor's index rows in reach.
 
-**What is left.** Those 72, where split votes cost what the shard has to spare. And writes of busy keys have no such cap, since an
-attacker could then switch off everyone's priority. If a reader may read most of a shard's traffic, and that rewrites its keys
-every few seconds, the shard still loses two fifths of its time: at 300 calls a second on 500 keys, 281 of 2,390 failed.
-Charging each refusal to the members that asked was not tried.
+**Fix.** Priority [refuses no write of a quiet key](../bounding-priority.md), and closes at most 64 records in a slot, or 32 for one
+member. A scan's priority suspends turns as a reader's does, and a write that has been refused twice waits for the slot's end.
+All of those runs now lose no call. The price is [bug 680](680-scans-beside-inserts.md).
 
-**Tests.** In `calls/priority_on_ranges.rs`, `so_are_writes_of_new_keys_at_the_full_rate` passes. `and_at_all_of_it` and
-`and_so_are_writes_of_busy_keys_that_nearly_fill_a_shard` are expected to fail.
+**What is left.** A refusal still costs a vote. Six or more members can close all 64 records. With the liar's help, that many
+closed records failed 5% of the calls of a shard that holds only 400 a second and was offered 300, and none at 250.
+
+**Tests.** Those of `calls/priority_on_ranges.rs`, and `a_scan_reaches_only_the_busy_records_of_its_range`.

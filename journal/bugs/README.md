@@ -25,7 +25,7 @@ likely to meet.
 | calls that fail or are slow although there is a quorum | bugs |
 |---|---|
 | If a record gets more updates than it can take, reads of it may fail too. Below level 3, a few busy writers are enough. | [590](590-readers-of-a-full-record.md), [166](166-starved-reader.md) |
-| Hostile members can misuse priority to fail calls: in a shard near its capacity, at a record that they write, or on slow writes to many shards. | [591](591-priority-on-a-wide-range.md), [593](593-false-ages-with-priority.md), [594](594-slow-writes-and-slots.md) |
+| A scan of a range that gets new records all the time may fail. | [680](680-scans-beside-inserts.md) |
 | An overload can leave a few outcomes unknown, and make seals late. | [137](137-unknown-in-an-overload.md), [144](144-seals-behind-a-flood.md), [553](553-late-seals-on-unequal-machines.md) |
 | A few calls can be refused just after an overload, or below level 3 after a slow restart. | [566](566-shed-after-a-surge.md), [520](520-no-reports-below-level-3.md) |
 | At 20 Mbit/s, small calls fail behind a large one, a scan of 2 MB can fail, and `submit` cannot save 1 MB. | [169](169-narrow-uplink.md), [170](170-narrow-downlink.md) |
@@ -232,10 +232,12 @@ likely to meet.
 - [167. Calls that debit an account with a credit limit never shared a batch](167-debits-go-alone.md) (**open**)
 - [168. Calls that each update two busy records often end as conflicts](168-two-busy-records.md) (a stated limit)
 - [590. A record that is past its capacity can fail its readers](590-readers-of-a-full-record.md) (**open**)
-- [591. One reader's priority on a wide range could waste two fifths of a shard](591-priority-on-a-wide-range.md) (**open** in part)
+- [591. One reader's priority on a wide range could waste two fifths of a shard](591-priority-on-a-wide-range.md)
 - [592. A request for priority kept the memory of the keys that it was refused](592-memory-of-refused-keys.md)
-- [593. Hostile writers with false ages gain by a reader's priority](593-false-ages-with-priority.md) (**open**)
-- [594. Slots cost a slow write in many shards several attempts](594-slow-writes-and-slots.md) (**open**)
+- [593. Hostile writers with false ages gain by a reader's priority](593-false-ages-with-priority.md)
+- [594. Slots cost a slow write in many shards several attempts](594-slow-writes-and-slots.md)
+- [680. A scan can lose to inserts for all of its time](680-scans-beside-inserts.md) (**open**)
+- [681. One slow update cost the readers of twenty records their slot](681-one-update-spoils-a-slot.md)
 - [630. A gather of large calls could fail on a starved machine](630-large-gathers-on-a-starved-machine.md)
 - [695. A gather failed if its own event loop was busy for three seconds](695-gather-and-a-busy-loop.md)
 - [169. A member on a narrow link could not save a large value, or many at once](169-narrow-uplink.md) (**open**)
