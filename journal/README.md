@@ -48,6 +48,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [A second fault that lasts, and the replica that comes back](coming-back.md). *Gone:* ties, and the planned stop ([bug 37](bugs/37-ties.md))
 - [A feed that is cut on demand](change-feed.md), and [who made a change](feed-authors.md)
 - [Reading a whole table](whole-tables.md), and [an independent check of it](whole-tables-checked.md)
+- [A listing that cannot be aimed](unaimed-listing.md)
 - [Backup, audit and formats](backup-and-audit.md). *Gone:* backups from the middle of an epoch ([bug 15](bugs/15-lost-shard.md)), and the log that a restore wrote ([bug 2](bugs/02-empty-folders.md))
 - [Backups that cost what has changed](backup-costs.md), and the stall after a time without merges
 - [Giving the replica rooms](replica-layout.md)

@@ -44,7 +44,7 @@ Holds are counted for each member, so none can end another's, short of filling t
 
 - **Time and cost are still a channel.** The blur has a deviation of 74 KiB, and a small row costs about 200 bytes. By arithmetic, and not by trial, telling
   whether one such row exists takes some 500,000 searches, or a quarter of an hour of the member's whole share. A record of 100 KB takes a few.
-  Only storing each reader's rows together would close it.
+  We thought that only storing each reader's rows together would close it. [A whole pass](unaimed-listing.md) since has.
 - **Memory is bounded for each member,** at four pages, or about 16 MiB at a replica. There is no bound on the sum below 340 times that.
 - **A held seal's replaced rows are charged to no one,** until the disk is rationed. Then every member's holds end, and a listing on that replica has about a minute.
 - **A rolling restart ends a listing.** A hold is a snapshot in the store's memory. A checkpoint would outlast a restart, but would keep whole files for each held seal.

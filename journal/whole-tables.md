@@ -1,5 +1,7 @@
 # Reading a whole table
 
+The search that is described here leaked, and [has been replaced](unaimed-listing.md), along with its leaps and its figures.
+
 ## The problem
 
 A scan must name one group, and an index returns only keys. In a trial as a large insurer, a table with no index could be

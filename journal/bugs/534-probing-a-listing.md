@@ -16,6 +16,6 @@ and in what order it was sent.
 stride begins with a secret draw of up to 256 KiB added to its cost, which blurs both where it ends and what is charged.
 
 **What remains.** Time and cost still grow with the rows that are passed, and a member can average the blur away. [The
-check](../whole-tables-checked.md#what-remains) estimates how fast.
+check](../whole-tables-checked.md#what-remains) estimates how fast. That was [537](537-cost-of-a-listing.md), whose fix has removed the blur.
 
-**Tests.** `which_page_is_dropped_tells_nothing_of_others_records` and `the_order_of_answers_does_not_single_out_anothers_key`.
+**Tests.** `which_page_is_dropped_tells_nothing_of_others_records` and `a_member_hears_the_same_at_the_same_times_wherever_others_records_lie`.

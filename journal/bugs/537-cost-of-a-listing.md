@@ -1,40 +1,22 @@
-# 537. A listing's time and cost show whether another member has a record
+# 537. A listing's time and cost showed whether another member had a record
 
-**Open in part.**
+**How it showed.** An independent check worked it out while mending [534](534-probing-a-listing.md). A search for a member's records passed
+others' rows, took longer for each, and was charged for them. A member that repeated a narrow search could average the secret
+blur away. It learned that a key exists, and about how large its value is. On real processes, 15 listings of each of 16 groups
+told which held another's record of 900 KB, with 14 right.
 
-**How it showed.** An independent check worked it out while mending [534](534-probing-a-listing.md). A search for a member's records passes
-others' rows, takes longer for each, and is charged for them. A member that repeats a narrow search can average the secret
-blur away. By arithmetic, that takes a few searches for a record of 100 KB, and a quarter of an hour of its whole share for a
-small one. It learns that a key exists, and about how large its value is, but not the value.
+**Cause.** The member chose where a search began and ended. A first mend took away a prefix whose next segment must name the member,
+and any `after` that was not a record of its own. That left two ways to aim.
 
-**What is mended.**
+- A prefix that ends earlier, or grants that name different segments. An insurer that listed `claim/{region}/{patient}` passed that
+  patient's claims to other insurers.
+- A record of the member's own. One that may write such records could put them on both sides of another's.
 
-| the member aims with | now |
-|---|---|
-| A prefix whose next segment must name it, as a hospital does with `claim/{region}/{patient}` | The search covers only the keys that name it, so no other row is loaded or charged |
-| `after` | A search begins there only if that is a record which the member can read, as a cursor's is. Otherwise it begins at the start of the prefix, and does the same work for any key |
-| A feed's prefix or place | The charge was always that of whole epochs. The prefix is now compared only with keys that the member may read, so the time does not follow it either |
-| A scan | It needs the right to read its whole prefix, and so never passed another's row |
+**Fix.** No search goes among others' rows any more. Where the member's keys are not a range of their own, one pass over the whole
+table finds them, by the clock and at a fixed price, and pages are then looked up by key. The same trial gets 8 of 16 right.
+[The journal](../unaimed-listing.md) has the other designs, the cost, and what a member can still learn: the size of the table.
 
-**What is left.** A search still loads and pays for others' rows in two cases, and the arithmetic above holds for both.
-
-- The prefix ends two or more segments before the one that must name the member, or its grants name different segments. An insurer
-  that lists `claim/{region}/{patient}` passes that patient's claims to other insurers. It must know the pseudonym.
-- The search goes on from a record of the member's own. One that may write such records can put them on both sides of another's.
-  Each new place then costs it a signed transaction.
-
-A feed's cost still shows how many bytes of history a whole epoch has.
-
-**Other ways.** These were argued, and not built.
-
-| option | verdict |
-|---|---|
-| Do not charge for others' rows | The time would still show them, and the reading would be free |
-| Do not load others' values | RocksDB can put that off, but its Rust binding has no such call. The count of rows would still show |
-| Give each stride a fixed price and length | A member can move the end of a stride onto the row, and every page would take 50 ms |
-| Search whole cells of a fixed grid | Cells must split as they fill, and a member can fill one until it isolates the row |
-| Store each reader's rows together | **This would end it.** It is an index on every write, which must be rebuilt when grants change |
-
-**Tests.** In `tables::probes`, `the_cost_of_a_search_tells_nothing_of_anothers_record` and
-`a_search_costs_the_same_after_any_key_that_is_not_a_record_of_its_members` pass. `the_cost_of_a_search_tells_nothing_of_what_follows_a_record_of_its_members`
-and `the_cost_of_a_search_tells_nothing_under_a_shorter_prefix` are expected to fail.
+**Tests.** In `tables::probes`, `a_member_hears_the_same_at_the_same_times_wherever_others_records_lie`,
+`a_pass_goes_by_the_clock_and_not_by_the_disk` and `a_pass_costs_whole_strides`.
+`the_cost_of_a_search_tells_nothing_of_what_follows_a_record_of_its_members` and
+`the_cost_of_a_search_tells_nothing_under_a_shorter_prefix` were expected to fail, and pass.

@@ -11,7 +11,6 @@ likely to meet.
 
 | leaks | bugs |
 |---|---|
-| By timing a listing, a member can tell whether a record exists that it may not read. | [537](537-cost-of-a-listing.md) |
 | Below level 3, a ruling's parts can name other hospitals' claims. | [585](585-deductible-names-hospitals.md) |
 
 | replicas and shards that stop | bugs |
@@ -525,7 +524,7 @@ likely to meet.
 - [534. A member could find others' keys by probing a listing](534-probing-a-listing.md)
 - [535. One member's held seals could keep a disk full](535-held-until-spent.md)
 - [536. `export` denied a group in which the member could read some records](536-export-of-a-shared-group.md)
-- [537. A listing's time and cost show whether another member has a record](537-cost-of-a-listing.md) (**open** in part)
+- [537. A listing's time and cost showed whether another member had a record](537-cost-of-a-listing.md)
 - [550. Late messages caused more messages, until nothing was saved](550-lateness-feeds-itself.md)
 - [551. Clients outran a slow replica that the quorum needed](551-clients-outran-the-quorum.md)
 - [552. One part that was fetched late held up a shard's seals for 11 s](552-held-after-the-close.md)

@@ -203,14 +203,13 @@ impl Session {
                 if let Target::Range { range, .. } = &mut query.target {
                     **range = placing.stored_range(range, shard);
                 }
-                let read = Read::new(
-                    tag,
-                    call,
-                    query,
-                    breadth,
-                    self.health.readers(shard, self.last_step),
-                    shard,
-                );
+                let order = match (&query.target, query.at) {
+                    (Target::Table(_), Some(seal)) => {
+                        self.health.listers(shard, seal, self.last_step)
+                    }
+                    _ => self.health.readers(shard, self.last_step),
+                };
+                let read = Read::new(tag, call, query, breadth, order, shard);
                 self.start(tag, Machine::Read(Box::new(read)), deadline)
             }
             Err(violation) => {

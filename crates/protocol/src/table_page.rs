@@ -122,36 +122,27 @@ impl Sight<'_> {
         self.scope.shows(key, self.member)
     }
 
-    /// All that it shows lies between these. If the segment after the prefix must name the member, nothing else does.
-    pub fn bounds(&self) -> Range<String> {
-        let Scope { prefix, table, .. } = self.scope;
-        let next = Some(prefix.split('/').count());
-        let prefix = match self.readable.0.iter().all(|place| *place == next) {
-            true => format!("{prefix}/{}", self.member.name),
-            false => prefix.into(),
-        };
-        match prefix.split('/').count() == table.segments() {
-            true => prefix.clone()..format!("{prefix}\0"),
-            false => format!("{prefix}/")..past(&prefix),
+    /// The keys that it shows, if they make a range in which no other key can lie.
+    pub fn own_range(&self) -> Option<Range<String>> {
+        let (prefix, Readable(places)) = (self.scope.prefix, &self.readable);
+        if places.contains(&None) {
+            return Some(self.range_under(prefix));
+        }
+        let is_named_next = places.iter().all(|place| *place == Some(prefix.split('/').count()));
+        is_named_next.then(|| self.range_under(&format!("{prefix}/{}", self.member.name)))
+    }
+
+    /// All keys of its table, whatever its prefix.
+    pub fn table_range(&self) -> Range<String> {
+        self.range_under(self.scope.prefix.split('/').next().unwrap_or_default())
+    }
+
+    /// The keys that begin with these whole segments.
+    fn range_under(&self, segments: &str) -> Range<String> {
+        const AFTER_SLASH: char = (b'/' + 1) as char;
+        match segments.split('/').count() == self.scope.table.segments() {
+            true => segments.into()..format!("{segments}\0"),
+            false => format!("{segments}/")..format!("{segments}{AFTER_SLASH}"),
         }
     }
-
-    /// How far a search can leap from a key within the bounds: it shows nothing after `key` and before this.
-    pub fn leap_from(&self, key: &str) -> String {
-        let next_naming_member = |place: usize| {
-            let (slash, _) = key.match_indices('/').nth(place - 1)?;
-            let ending = if place + 1 < self.scope.table.segments() { "/" } else { "" };
-            let named = format!("{}{}{ending}", &key[..=slash], self.member.name);
-            let is_past = key > named.as_str() && !(ending == "/" && key.starts_with(&named));
-            Some(if is_past { past(&key[..slash]) } else { named })
-        };
-        let leaps = self.readable.0.iter().map(|place| place.and_then(next_naming_member));
-        leaps.min().flatten().filter(|it| it.as_str() > key).unwrap_or_else(|| key.into())
-    }
-}
-
-/// The first text after all keys that go on from these whole segments.
-fn past(segments: &str) -> String {
-    const AFTER_SLASH: char = (b'/' + 1) as char;
-    format!("{segments}{AFTER_SLASH}")
 }

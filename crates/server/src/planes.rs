@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 /// A rebuilding peer keeps up to 16 pages waiting at a replica, and each waits for its documents one by one.
 const READERS_OF_PAGES: usize = 16;
 const READERS_OF_THE_ARCHIVE: usize = 6;
+const READERS_OF_TABLES: usize = 6;
 
 /// The jobs that have ended since the voter last looked.
 struct Ended {
@@ -39,6 +40,7 @@ pub(crate) struct Planes {
     readers: Pool,
     peer_pages: Pool,
     archive: Pool,
+    passes: Pool,
     ended: Arc<Ended>,
 }
 
@@ -50,6 +52,7 @@ impl Planes {
             // From memory they would crowd out the vote, so they have a merge's priority.
             peer_pages: Pool::new("store-pages", READERS_OF_PAGES).nicer_by(MERGING_NICENESS),
             archive: Pool::new("store-reads", READERS_OF_THE_ARCHIVE),
+            passes: Pool::new("store-passes", READERS_OF_TABLES),
             ended: Arc::new(Ended { results: Mutex::default(), voter }),
         }
     }
@@ -62,6 +65,7 @@ impl Planes {
                 Plane::Readers => &self.readers,
                 Plane::PeerPages => &self.peer_pages,
                 Plane::Archive => &self.archive,
+                Plane::Passes => &self.passes,
             };
             pool.run(jobs.extract_if(.., |job| job.plane() == plane).map(|job| {
                 let ended = Arc::clone(&self.ended);
@@ -72,7 +76,7 @@ impl Planes {
 
     /// Returns once all jobs have ended.
     pub fn wait(&self) {
-        [&self.sealer, &self.readers, &self.peer_pages, &self.archive]
+        [&self.sealer, &self.readers, &self.peer_pages, &self.archive, &self.passes]
             .into_iter()
             .for_each(Pool::wait);
     }
@@ -99,18 +103,26 @@ mod tests {
 
     const PATIENCE: Duration = Duration::from_secs(60);
 
-    #[test]
-    fn a_peers_page_does_not_wait_for_what_members_have_asked() {
+    fn assert_does_not_wait(plane: Plane, for_plane: Plane) {
         let planes = Planes::new(Waker::noop().clone());
         let (gate, (done, is_done)) = (Arc::new(RwLock::new(())), mpsc::channel());
         let shut = gate.write().unwrap();
-        let held =
-            |gate: Arc<RwLock<()>>| Job::unawaited(Plane::Archive, move || drop(gate.read()));
+        let held = |gate: Arc<RwLock<()>>| Job::unawaited(for_plane, move || drop(gate.read()));
         planes.start(std::iter::repeat_n(gate.clone(), 4 * 340).map(held).collect());
-        planes.start(vec![Job::unawaited(Plane::PeerPages, move || _ = done.send(()))]);
+        planes.start(vec![Job::unawaited(plane, move || _ = done.send(()))]);
         let waited = is_done.recv_timeout(PATIENCE);
         drop(shut);
         assert_eq!(waited, Ok(()));
+    }
+
+    #[test]
+    fn a_peers_page_does_not_wait_for_what_members_have_asked() {
+        assert_does_not_wait(Plane::PeerPages, Plane::Archive);
+    }
+
+    #[test]
+    fn a_members_read_does_not_wait_for_a_pass() {
+        assert_does_not_wait(Plane::Archive, Plane::Passes);
     }
 
     #[test]

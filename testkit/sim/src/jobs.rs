@@ -34,7 +34,7 @@ impl Planes {
             let takes = match job.plane() {
                 Plane::Sealer => self.dice.up_to(hardware.sealing),
                 Plane::Readers => self.dice.up_to(hardware.reading),
-                Plane::PeerPages | Plane::Archive => hardware.background_read,
+                Plane::PeerPages | Plane::Archive | Plane::Passes => hardware.background_read,
             };
             let progress = match takes.is_zero() || self.dice.chance(0.5) {
                 true => job.run().map(Progress::Ended),

@@ -30,6 +30,9 @@ const FIRST_PAGE_ALONE_FOR: Duration = Duration::from_secs(1);
 /// Each record and counter under a prefix that the member could read at one seal, exactly once. Three replicas have
 /// vouched for each, and for there being no others.
 ///
+/// Where others' records may lie among the member's, each shard first passes over the whole table, however narrow the
+/// prefix. Otherwise the time would show where they are.
+///
 /// Shards take turns, and each one's rows come in the order of their keys. From its second page on, it reads one page
 /// ahead in every shard. Replicas hold the seal for [15 minutes](TableQuery::HELD_FOR) after the last page, and for
 /// [4 hours](TableQuery::OLDEST_HELD) at most. After that it fails with [`Expiry::Listing`].
@@ -197,7 +200,8 @@ impl TableScan {
             return Ok(None);
         }
         let (limit, reads_ahead) = (limit.clamp(1, limits::TABLE_ROWS), self.has_paged);
-        let alone_for = if reads_ahead { Duration::ZERO } else { FIRST_PAGE_ALONE_FOR };
+        let asks_all = reads_ahead || self.rows == 0 && self.source.needs_pass();
+        let alone_for = if asks_all { Duration::ZERO } else { FIRST_PAGE_ALONE_FOR };
         let gathered = match tokio::time::timeout(alone_for, self.gather(limit)).await {
             Ok(gathered) => gathered,
             Err(_) => {
@@ -330,6 +334,13 @@ impl Lane {
 }
 
 impl Source {
+    /// Whether each shard must pass over the whole table before its first page. They had best all begin at once.
+    fn needs_pass(&self) -> bool {
+        let charter = self.client.charter();
+        let sight = charter.sight(self.client.member(), self.prefix.as_str(), self.seal);
+        sight.is_ok_and(|it| it.own_range().is_none())
+    }
+
     fn listing(&self) -> Digest {
         let listing = (self.client.charter().consortium(), self.client.name(), &self.prefix);
         Hasher::new("table listing").with(&listing).finish()

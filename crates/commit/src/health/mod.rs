@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE};
-use ledgerline_protocol::{Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Timestamp};
+use ledgerline_protocol::{
+    Charter, Epoch, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Timestamp,
+};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -354,7 +356,26 @@ impl HealthRecords {
         if shard.shuffled_for.replace(step) != Some(step) {
             shard.shuffled.shuffle(&mut self.random);
         }
-        let mut seats = shard.shuffled;
+        let seats = shard.shuffled;
+        self.rank_readers(id, seats, step)
+    }
+
+    /// The same for a page of a table. A replica may have passed over the whole table for the last page, and any other
+    /// would have to do that too. So equals keep one order for each seal, in all of a member's clients.
+    pub fn listers(&mut self, id: ShardId, seal: Epoch, step: Timestamp) -> [Seat; REPLICAS] {
+        let mut seats = self.shard(id).shuffled;
+        seats.sort();
+        seats.rotate_left((seal.0 % REPLICAS as u64) as usize);
+        self.rank_readers(id, seats, step)
+    }
+
+    fn rank_readers(
+        &mut self,
+        id: ShardId,
+        mut seats: [Seat; REPLICAS],
+        step: Timestamp,
+    ) -> [Seat; REPLICAS] {
+        let shard = &mut self.shards[usize::from(id.0)];
         shard.reads += 1;
         seats.sort_by_key(|seat| {
             let record = &shard.seats[seat.index()];

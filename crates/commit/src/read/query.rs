@@ -110,7 +110,7 @@ impl Read {
 
     pub fn receive(&mut self, from: ReplicaId, reply: Reply, context: &mut Context) {
         let is_first = self.replies() == 0 && !self.is_long();
-        let was_held = self.is_held();
+        let (was_held, is_of_table) = (self.is_held(), self.is_of_table());
         let exchange = &mut self.exchanges[from.seat.index()];
         if from.shard != self.shard || !exchange.asked {
             return;
@@ -119,6 +119,8 @@ impl Read {
         match reply {
             Reply::Answer { digest, answer, quiet, .. } => {
                 let answer = answer.filter(|answer| answer.digest() == digest);
+                // A search that has ended before the read was not slow, however long its table.
+                exchange.failed &= !(is_of_table && exchange.is_at_work);
                 exchange.failed |= exchange.full && answer.is_none();
                 (exchange.digest, exchange.quiet, exchange.refusal) = (Some(digest), quiet, None);
                 if let Some(answer) = answer {

@@ -21,6 +21,8 @@ pub enum Plane {
     PeerPages,
     /// Long reads for anyone else.
     Archive,
+    /// Passes over whole tables. If a member's read could wait behind one, that would show how far the pass had come.
+    Passes,
 }
 
 /// Work for the driver. Whoever starts jobs bounds how many there are.

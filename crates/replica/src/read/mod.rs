@@ -6,7 +6,9 @@ mod feed;
 mod line;
 mod priority;
 mod serve;
+mod table_keys;
 mod table_pages;
+mod table_pass;
 mod table_scan;
 
 pub(crate) use check::CheckRequest;

@@ -1,29 +1,40 @@
 //! Serving the pages of whole tables, and holding the snapshots that they are cut from.
 //!
-//! A page may lie beyond millions of other members' records. The search for it then goes on here, for as long as its
-//! member keeps asking, and the member hears only that it is under way. A member has one stride running at a time, and
-//! its strides take at most half of its budget for reading, so that its other reads go on.
+//! A member's records may lie among millions of others'. The search for a page then goes on here, for as long as its
+//! member keeps asking, and the member hears only that it is under way. A member's searches take turns, and at most half
+//! of its budget for reading, so that its other reads go on.
+//!
+//! **Invariant: when a page comes, and what it costs, depend on others' records only through the size of their table.**
+//! A search reads only what its member may: a range that is all its own, or the keys that a
+//! [pass](super::table_pass) over the whole table has found. No query says where to look among others' records.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Answer, Digest, Entry, Epoch, Level, MemberId, Party, Phase, Refusal, Reply, Subject,
-    TablePage, TableQuery, Timestamp,
+    Address, Answer, Digest, Entry, Epoch, Key, Level, MemberId, Party, Phase, Refusal, Reply,
+    Subject, TablePage, TableQuery, Timestamp,
 };
 
 use super::serve::{ANSWER_WORK_BYTES, Disclosures, Read, check_right};
-use super::table_scan::{Progress, Scan};
+use super::table_keys::KeyLists;
+use super::table_pass::{STRIDE_TIME, Turn};
+use super::table_scan::{Listing, Progress, STRIDE_BYTES, Scan};
 use crate::admit::{Bucket, READING_BYTES_PER_S, Rate};
 use crate::context::Context;
 use crate::io::{Plane, Snapshot, Ticket};
 
 const SHARE: Rate = Rate { per_s: READING_BYTES_PER_S / 2, burst: 8 << 20 };
 
+const _: () = assert!(
+    STRIDE_BYTES as u128 * 1_000 == SHARE.per_s as u128 * STRIDE_TIME.as_millis(),
+    "a pass goes at the speed of the share"
+);
+
 /// What one member may have at once. Its next hold ends the one that it renewed longest ago.
 const HOLDS: usize = 32;
-const SEARCHES: usize = 4;
+pub(super) const SEARCHES: usize = 4;
 
 /// The questions that one search will answer. An earlier one has to be asked again.
 const ASKERS: usize = 4;
@@ -31,10 +42,14 @@ const ASKERS: usize = 4;
 /// A search, or its page, is dropped when no one has asked for it for this long.
 const WANTED_FOR: Duration = Duration::from_secs(20);
 
+const DAMAGE: &str = "a row of a table is missing or does not decode";
+
 #[derive(Default)]
 pub(super) struct TablePages {
     holds: Holds,
     readers: BTreeMap<MemberId, Reader>,
+    /// They outlast their searches, for as long as their seals are kept.
+    keys: BTreeMap<MemberId, KeyLists>,
 }
 
 #[derive(Default)]
@@ -59,6 +74,8 @@ struct Search {
     askers: VecDeque<Read>,
     began_at: Timestamp,
     asked_at: Timestamp,
+    /// It takes no turn before this.
+    due_at: Timestamp,
     state: State,
 }
 
@@ -79,11 +96,12 @@ impl Holds {
     }
 
     /// Takes and lets go of snapshots. They keep replaced rows on the disk, so none is held once members are rationed.
-    fn review(&mut self, cx: &Context) {
+    /// Says whether any seal may have gone.
+    fn review(&mut self, cx: &Context) -> bool {
         let needs_disk = cx.ledger.room.is_rationed() || cx.ledger.metadata().copying.is_some();
         let applied = Some(cx.ledger.applied());
         if !needs_disk && std::mem::replace(&mut self.reviewed_at, applied) == applied {
-            return;
+            return false;
         }
         let oldest = cx.charter.epoch_of(cx.now - TableQuery::OLDEST_HELD);
         self.until.retain(|_, held| {
@@ -92,6 +110,11 @@ impl Holds {
         });
         let seals = self.until.values().flatten().map(|(seal, _)| *seal);
         self.snapshots = seals.filter_map(|it| Some((it, self.snapshot(cx, it)?))).collect();
+        true
+    }
+
+    fn has(&self, cx: &Context, seal: Epoch) -> bool {
+        cx.ledger.has_snapshot(seal) || self.snapshots.contains_key(&seal)
     }
 
     /// The store's own comes first, since that has let go of the batches which a new snapshot keeps in memory.
@@ -134,8 +157,9 @@ impl TablePages {
             send(cx, disclosures, &read, &Arc::new(page.clone()), page.digest());
             return Ok(());
         }
-        let charter = cx.charter.clone();
-        let scan = |query| Scan::new(snapshot, charter, member, seal, query);
+        let (charter, shard, prefix) = (cx.charter.clone(), query.shard, query.prefix.clone());
+        let listing = Listing { snapshot, charter, member, seal, shard, prefix };
+        let scan = |query: &TableQuery| Scan::new(listing, query);
         let search = self.readers.entry(member).or_default().search(cx, seal, query, scan)?;
         if !search.is_found() {
             cx.effects.reply(read.from, Reply::Parked { tag: read.tag });
@@ -149,11 +173,15 @@ impl TablePages {
 
     /// Takes in the strides that have ended, sends the pages that are ready, and begins the next strides.
     pub fn step(&mut self, cx: &mut Context, disclosures: &mut Disclosures) {
-        self.holds.review(cx);
+        if self.holds.review(cx) {
+            self.keys.retain(|_, lists| lists.keep_seals(cx, |cx, seal| self.holds.has(cx, seal)));
+        }
         self.readers.retain(|member, reader| {
             reader.end_stride(cx, *member);
             reader.searches.retain_mut(|search| search.answer(cx, disclosures, *member));
-            reader.begin_stride(cx, *member);
+            while let Some(search) = reader.next_in_turn(cx, *member) {
+                reader.take_turn(cx, *member, search, &mut self.keys);
+            }
             !reader.searches.is_empty() || !reader.share.is_open(SHARE, cx.now)
         });
     }
@@ -174,13 +202,13 @@ fn require_sight(
 
 impl Reader {
     /// The search for a page, which is begun if need be. To make room, the page that has been asked for over the shortest
-    /// time is dropped. The member can tell which has gone, so that must not depend on what any search has passed.
+    /// time is dropped. The member can tell which has gone, so only its own asking decides that.
     fn search(
         &mut self,
         cx: &mut Context,
         seal: Epoch,
         query: TableQuery,
-        scan: impl FnOnce(TableQuery) -> Box<Scan>,
+        scan: impl FnOnce(&TableQuery) -> Box<Scan>,
     ) -> Result<&mut Search, Refusal> {
         let searches = &mut self.searches;
         if let Some(place) = searches.iter().position(|it| it.seal == seal && it.query == query) {
@@ -195,9 +223,9 @@ impl Reader {
             let (place, _) = least.ok_or(Refusal::Throttled)?;
             cx.jobs.free(searches.remove(place));
         }
-        let (state, askers) = (State::Waiting(scan(query.clone())), VecDeque::new());
-        let (began_at, asked_at) = (cx.now, cx.now);
-        searches.push_back(Search { seal, query, askers, began_at, asked_at, state });
+        let (state, askers) = (State::Waiting(scan(&query)), VecDeque::new());
+        let [began_at, asked_at, due_at] = [cx.now; 3];
+        searches.push_back(Search { seal, query, askers, began_at, asked_at, due_at, state });
         Ok(searches.back_mut().expect("it has just been added"))
     }
 
@@ -207,39 +235,80 @@ impl Reader {
             Some((place, ticket.take()?))
         });
         let Some((place, (progress, work_bytes))) = ended else { return };
-        // Deleted rows can make a stride of any length. Searches then wait for it to be paid, and other reads do not.
-        cx.spend_work(Party::Member(member), work_bytes.min(SHARE.burst as usize));
-        self.share.charge(SHARE, work_bytes as u64, cx.now);
+        self.charge(cx, member, work_bytes);
         let search = self.searches.remove(place).expect("it has just been found");
         let state = match progress {
             Progress::Unfinished(scan) => State::Waiting(scan),
             Progress::Page(page, digest) => State::Found(page, digest),
-            Progress::Damaged => return cx.ledger.condemn("a row does not decode"),
+            Progress::Damaged => return cx.ledger.condemn(DAMAGE),
         };
         self.searches.push_back(Search { state, ..search });
     }
 
-    fn begin_stride(&mut self, cx: &mut Context, member: MemberId) {
-        let is_waiting = |it: &Search| matches!(it.state, State::Waiting(_));
-        let Some(place) = self.searches.iter().position(is_waiting) else { return };
+    /// Deleted rows can make a stride of any length. Searches then wait for it to be paid, and other reads do not.
+    fn charge(&mut self, cx: &mut Context, member: MemberId, work_bytes: usize) {
+        cx.spend_work(Party::Member(member), work_bytes.min(SHARE.burst as usize));
+        self.share.charge(SHARE, work_bytes as u64, cx.now);
+    }
+
+    /// Takes out the search that may go on now, or sees to it that we wake when one may.
+    fn next_in_turn(&mut self, cx: &mut Context, member: MemberId) -> Option<Search> {
+        const LEAST_PAUSE: Duration = Duration::from_millis(2);
+        let mut due_at = self.searches.iter().filter_map(Search::next_turn).min()?;
         if self.searches.iter().any(Search::is_striding) {
-            return;
+            return None;
         }
         if !self.share.is_open(SHARE, cx.now) || !cx.may_ask_for_work(Party::Member(member)) {
-            const LEAST_PAUSE: Duration = Duration::from_millis(2);
-            return cx.wake_by(self.share.opens_at(SHARE).max(cx.now + LEAST_PAUSE));
+            due_at = due_at.max(self.share.opens_at(SHARE)).max(cx.now + LEAST_PAUSE);
         }
-        let mut search = self.searches.remove(place).expect("it has just been found");
-        if let State::Waiting(scan) = search.state {
-            let draw = cx.fresh_nonce();
-            let stride = move || scan.stride(draw);
-            search.state = State::Striding(cx.jobs.start(Plane::Archive, stride));
+        if due_at > cx.now {
+            cx.wake_by(due_at);
+            return None;
         }
+        let is_due = |it: &Search| it.next_turn().is_some_and(|at| at <= cx.now);
+        self.searches.remove(self.searches.iter().position(is_due)?)
+    }
+
+    /// Begins a stride of the search, or moves on the pass that it is waiting for.
+    fn take_turn(
+        &mut self,
+        cx: &mut Context,
+        member: MemberId,
+        mut search: Search,
+        keys: &mut BTreeMap<MemberId, KeyLists>,
+    ) {
+        let State::Waiting(scan) = search.state else { unreachable!("only those take turns") };
+        let is_in_use = |seal, prefix: &Key| {
+            let mut unfinished = self.searches.iter().filter(|it| !it.is_found());
+            unfinished.any(|it| (it.seal, &it.query.prefix) == (seal, prefix))
+        };
+        search.state = match scan.listing().sight().own_range() {
+            Some(range) => State::stride(cx, move || scan.read_range(range)),
+            None => match keys.entry(member).or_default().turn(cx, &scan, is_in_use) {
+                Turn::Listed(list) => State::stride(cx, move || scan.read_keys(&list)),
+                Turn::Passing { work_bytes, next_at } => {
+                    self.charge(cx, member, work_bytes);
+                    search.due_at = next_at;
+                    State::Waiting(scan)
+                }
+                Turn::Damaged => return cx.ledger.condemn(DAMAGE),
+            },
+        };
         self.searches.push_back(search);
     }
 }
 
+impl State {
+    fn stride(cx: &mut Context, job: impl FnOnce() -> (Progress, usize) + Send + 'static) -> State {
+        State::Striding(cx.jobs.start(Plane::Archive, job))
+    }
+}
+
 impl Search {
+    fn next_turn(&self) -> Option<Timestamp> {
+        matches!(self.state, State::Waiting(_)).then_some(self.due_at)
+    }
+
     fn is_found(&self) -> bool {
         matches!(self.state, State::Found(..))
     }

@@ -29,6 +29,8 @@ fn setup() -> Setup {
         table("mail-box/{to}/{id}", Kind::Record, "id"),
         table("tally/{id}/{to}", Kind::Counter, "id"),
         TableTerms { everywhere: true, ..table("memo/{id}/{to}", Kind::Record, "id") },
+        // A prefix can pick out one record of another member's.
+        table("note/{id}/{from}/{to}", Kind::Record, "id"),
     ];
     Setup { tables, level: Level::THIRD, ..Setup::default() }
 }
@@ -62,6 +64,16 @@ fn put_all(world: &mut World, keys: impl Iterator<Item = String>, bytes: usize) 
 
 fn mail(to: &str, ids: impl Iterator<Item = usize>) -> impl Iterator<Item = String> {
     ids.map(move |id| format!("mail/{id:05}/{to}/m0"))
+}
+
+/// For each `round` below 1,000, a key before all of `mail` and those of earlier rounds. No list of keys that was made
+/// for one of those serves a search after it.
+fn ever_earlier(round: u32) -> Option<Key> {
+    Some(format!("mail-{:03}", 999 - round).into())
+}
+
+fn scanned_bytes(world: &World) -> usize {
+    SHARD.replicas().map(|it| world.instance(it).store().scanned_bytes()).sum()
 }
 
 /// Waits for the seal of all that has been saved.

@@ -1,7 +1,9 @@
 //! What a member can learn of others' records, or take from a replica, by sending it queries of its own making.
 
+use std::array::from_fn;
+
 use ledgerline_protocol::{Reply, Subject, Tag};
-use ledgerline_sim::replica;
+use ledgerline_sim::{Hardware, replica};
 
 use crate::*;
 
@@ -46,23 +48,69 @@ fn which_page_is_dropped_tells_nothing_of_others_records() {
     }
 }
 
-/// Searches take turns, so the second is answered first just if the first takes two strides.
+/// All that the reader hears from a replica, and in which millisecond, if the writer has these records of 900 KB. The
+/// reader has records of its own on both sides of each, and aims searches at every gap. Meanwhile it races them with
+/// searches of its own range and with reads, which would show the turns and the charges.
+fn heard_beside(others: [usize; 11], hardware: Hardware) -> Vec<(usize, Reply)> {
+    let mut world = World::new(Setup { hardware, ..setup() });
+    let note = |id: usize, to: &str| format!("note/{id:02}/m0/{to}");
+    put_all(&mut world, (0..24).map(|id| note(id, "m1")), 100_000);
+    let others = others.into_iter().zip('a'..).map(|(id, end)| note(id, &format!("m2{end}")));
+    put_all(&mut world, others, 900_000);
+    let (seal, mut heard) = (seal(&mut world), Vec::new());
+    for id in (0..24).rev() {
+        let searches = [
+            query(seal, SHARD, &format!("note/{id:02}"), None, 9),
+            query(seal, SHARD, "note", Some(note(id, "m1").into()), 1),
+            query(seal, SHARD, "note/", Some(note(id, "m2").into()), 2),
+        ];
+        for tag in 0..700 {
+            let race = match tag % 20 {
+                0 => Some(query(seal, SHARD, "mail-box", None, 1 + tag as u32)),
+                9 => Some(Query { target: Target::Key(note(id, "m1").into()), at: Some(seal) }),
+                _ => None,
+            };
+            let seen = world.inbox(raw(READER)).len();
+            if let Some(query) = searches.get(tag).cloned().or(race) {
+                world.send(raw(READER), replica(0, 0), request(tag as Tag, query));
+            }
+            world.run_for(ms(1));
+            let replies = world.inbox(raw(READER))[seen..].iter().filter_map(|it| it.reply());
+            heard.extend(replies.map(|reply| (tag, reply.clone())));
+        }
+    }
+    heard
+}
+
 #[test]
-fn the_order_of_answers_does_not_single_out_anothers_key() {
-    let mut world = World::new(setup());
-    put_all(&mut world, mail("m2", 0..220), 20_000);
-    put_all(&mut world, mail("m1", 0..30), 1);
-    let seal = seal(&mut world);
-    let is_in_doubt = |after: &String| {
-        let firsts = Vec::from_iter((31..=38).map(|limit| {
-            let probe = query(seal, SHARD, "mail", Some(after.as_str().into()), limit);
-            let short = query(seal, SHARD, "tally", Some(after.as_str().into()), limit);
-            race(&mut world, [probe, short], 150)[0]
-        }));
-        firsts.contains(&0) && firsts.contains(&1)
+fn a_member_hears_the_same_at_the_same_times_wherever_others_records_lie() {
+    for background_read in [ms(0), ms(15)] {
+        let hardware = Hardware { background_read, ..Hardware::default() };
+        let heard = heard_beside(from_fn(|n| n), hardware);
+        let pages = heard.iter().filter(|(_, it)| matches!(it, Reply::Answer { tag: 0..3, .. }));
+        assert_eq!(pages.count(), 3 * 24);
+        for others in [from_fn(|n| 13 + n), from_fn(|n| 2 * n), from_fn(|n| n + n / 10), [5; 11]] {
+            assert!(heard_beside(others, hardware) == heard, "{others:?}");
+        }
+    }
+}
+
+/// Else its member could make a part of the table slow to read, and see when the pass got there.
+#[test]
+fn a_pass_goes_by_the_clock_and_not_by_the_disk() {
+    let ends_after_ms = |background_read| {
+        let hardware = Hardware { background_read, ..Hardware::default() };
+        let mut world = World::new(Setup { hardware, ..setup() });
+        put_all(&mut world, mail("m2", 0..30), 1_000_000);
+        let page = query(seal(&mut world), SHARD, "mail", None, 1);
+        race(&mut world, [page], 0);
+        (1..1_000).find(|_| !race(&mut world, [], 1).is_empty())
     };
-    let in_doubt = mail("m1", 0..30).filter(is_in_doubt).count();
-    assert!((5..20).contains(&in_doubt), "a stride may end at {in_doubt} of the rows");
+    // One more job then cuts the page.
+    for background_ms in [0, 20, 45] {
+        let pass_ms = ends_after_ms(ms(background_ms)).unwrap() - background_ms;
+        assert!((400..410).contains(&pass_ms), "8 strides took {pass_ms} ms");
+    }
 }
 
 /// How many of 400 searches its share allows the reader in 2 s, beside these large records and its `own` small ones.
@@ -108,31 +156,46 @@ fn a_page_begins_after_any_key() {
 }
 
 #[test]
-#[should_panic(expected = "bug 537:")]
 fn the_cost_of_a_search_tells_nothing_of_what_follows_a_record_of_its_members() {
     let (others, own) = ([&[][..], &["mail/00001/m2/m0"]], "mail/00001/m1/m0");
     let pages = others.map(|others| pages_within_share(others, &[own], "mail", Some(own)));
-    assert!(is_alike(pages), "bug 537: {pages:?} pages, without that record and beside it");
+    assert!(is_alike(pages), "{pages:?} pages, without that record and beside it");
 }
 
 #[test]
-#[should_panic(expected = "bug 537:")]
 fn the_cost_of_a_search_tells_nothing_under_a_shorter_prefix() {
     let others = [&[][..], &["mail/00000/m2/m0"]];
     let pages = others.map(|others| pages_within_share(others, &[], "mail", None));
-    assert!(is_alike(pages), "bug 537: {pages:?} pages, without that record and beside it");
+    assert!(is_alike(pages), "{pages:?} pages, without that record and beside it");
+}
+
+/// The two tests above need only one pass. Here each search needs its own.
+#[test]
+fn a_pass_costs_whole_strides() {
+    let passes = |others: usize| {
+        let mut world = World::new(setup());
+        put_all(&mut world, mail("m2", 0..others), 1_000_000);
+        let seal = seal(&mut world);
+        let pages = (0..400).map(|round| query(seal, SHARD, "mail", ever_earlier(round), 1));
+        pages.map(|page| race(&mut world, [page], 5).len()).sum::<usize>()
+    };
+    let [none, one, four, five] = [0, 1, 4, 5].map(passes);
+    assert!(none == one && one == four && five < four, "{none}, {one}, {four} and {five} passes");
 }
 
 #[test]
 fn deleted_rows_are_paid_for_from_the_members_share() {
-    let mut world = World::new(setup());
-    put_all(&mut world, mail("m2", 0..32_768), 1);
-    write_all(&mut world, mail("m2", 0..32_768), Write::Delete);
-    let seal = seal(&mut world);
-    let pages = (1..=100).map(|limit| query(seal, SHARD, "mail", None, limit));
-    let pages = pages.map(|page| race(&mut world, [page], 20).len()).sum::<usize>();
-    // Each passes 4 MiB, and the share of two seconds is 160 MiB.
-    assert!((30..=45).contains(&pages), "{pages} pages");
+    let own = Vec::from_iter((0..32_768).map(|id| format!("mail-box/m1/{id}")));
+    for (table, keys) in [("mail-box", own), ("mail", mail("m2", 0..32_768).collect())] {
+        let mut world = World::new(setup());
+        put_all(&mut world, keys.iter().cloned(), 1);
+        write_all(&mut world, keys.into_iter(), Write::Delete);
+        let seal = seal(&mut world);
+        let pages = (0..100).map(|round| query(seal, SHARD, table, ever_earlier(round), 1));
+        let pages = pages.map(|page| race(&mut world, [page], 20).len()).sum::<usize>();
+        // Each passes 4 MiB, and the share of two seconds is 160 MiB.
+        assert!((30..=45).contains(&pages), "{pages} pages of {table}");
+    }
 }
 
 #[test]

@@ -36,7 +36,7 @@ fn small(setup: Setup) -> (World, Epoch, Vec<String>) {
 #[test]
 fn pages_are_the_same_however_many_of_others_records_must_be_passed() {
     let list = |others: usize| {
-        let hardware = Hardware { background_read: ms(100), ..Hardware::default() };
+        let hardware = Hardware { background_read: ms(60), ..Hardware::default() };
         let mut world = World::new(Setup { hardware, ..setup() });
         put_all(&mut world, mail("m1", [0, 1, 150, 299].into_iter()), 1);
         put_all(&mut world, mail("m2", 0..others), 100_000);
@@ -71,30 +71,85 @@ fn pages_are_the_same_however_many_of_others_records_must_be_passed() {
 }
 
 #[test]
-fn a_search_leaps_over_runs_of_others_keys_and_misses_none_of_its_own() {
-    search_among_others("mail", "mail/0");
+fn a_search_goes_through_others_keys_once_and_misses_none_of_its_own() {
+    assert!(search_among_others("mail", "mail/0") < 3 * 6_000 * 150);
 }
 
 #[test]
 fn nor_does_one_go_through_them_where_it_can_begin_at_its_members_name() {
-    search_among_others("mail-box", "mail-box");
+    assert!(search_among_others("mail-box", "mail-box") < 3 * 2_000 * 150);
 }
 
-/// The names of its readers follow `before_name`.
-fn search_among_others(table: &str, before_name: &str) {
+/// The names of its readers follow `before_name`. Gives how much the replicas have read for ten pages.
+fn search_among_others(table: &str, before_name: &str) -> usize {
     let mut world = World::new(setup());
     let names = ["m0", "m1-", "m1", "m10", "m2"];
     let boxes =
         |to: &'static str| (0..1_000).map(move |from| format!("{before_name}/{to}/{from:04}"));
     put_all(&mut world, names.into_iter().flat_map(boxes), 100);
+    let (seal, before) = (seal(&mut world), scanned_bytes(&world));
+    assert_eq!(all_pages(&mut world, seal, table, 101), Vec::from_iter(boxes("m1")));
+    scanned_bytes(&world) - before
+}
+
+fn all_pages(world: &mut World, seal: Epoch, prefix: &str, limit: u32) -> Vec<String> {
+    let (mut all, mut more) = (Vec::<String>::new(), true);
+    while more {
+        let after = all.last().map(|key| key.as_str().into());
+        let page = read(world, READER, query(seal, SHARD, prefix, after, limit)).unwrap();
+        assert!(!page.more || page.rows.len() == limit as usize, "a page has ended early");
+        more = page.more;
+        all.extend(keys(&page));
+    }
+    all
+}
+
+/// A list of 16 MiB has room for 64,528 of these keys, so one page has keys from two lists.
+#[test]
+fn keys_that_do_not_fit_one_list_are_found_by_another_pass() {
+    let mut world = World::new(setup());
+    let own = Vec::from_iter((0..66_000).map(|id| format!("mail/{id:0122}/m1/{:0125}", 0)));
+    put_all(&mut world, own.iter().cloned(), 1);
     let seal = seal(&mut world);
-    let scanned = |world: &World| {
-        SHARD.replicas().map(|it| world.instance(it).store().scanned_bytes()).sum::<usize>()
+    assert!(all_pages(&mut world, seal, "mail", 7_000) == own);
+    // The second search waits for the first one's pass, which does not get as far as its place.
+    let late = query(seal, SHARD, "mail/", Some(own[65_997].as_str().into()), 9);
+    for replica in SHARD.replicas() {
+        let query = query(seal, SHARD, "mail/", None, 1);
+        world.send(raw(READER), replica, Request::Read { tag: 1, query, full: false });
+    }
+    world.run_for(ms(20));
+    assert_eq!(keys(&read(&mut world, READER, late).unwrap()), own[65_998..]);
+}
+
+#[test]
+fn the_replicas_that_have_made_a_long_pass_are_asked_for_the_later_pages() {
+    let mut world = World::new(setup());
+    put_all(&mut world, mail("m2", 0..150), 1_000_000);
+    put_all(&mut world, mail("m1", 0..30), 1);
+    let (seal, began) = (seal(&mut world), world.now());
+    assert_eq!(all_pages(&mut world, seal, "mail", 1).len(), 30);
+    // The pass has 36 strides.
+    let took = world.now().since(began);
+    assert!((ms(1_800)..ms(1_950)).contains(&took), "{took:?}");
+}
+
+#[test]
+fn a_long_pass_is_not_put_back_by_its_members_other_listings() {
+    let mut world = World::new(setup());
+    put_all(&mut world, mail("m2", 0..40), 1_000_000);
+    let (seal, alone) = (seal(&mut world), replica(0, 0));
+    let ask = |world: &mut World, tag, prefix: &str| {
+        let query = query(seal, SHARD, prefix, None, 9);
+        world.send(raw(READER), alone, Request::Read { tag, query, full: true });
     };
-    let before = scanned(&world);
-    let page = read(&mut world, READER, query(seal, SHARD, table, None, 5_000)).unwrap();
-    assert_eq!((keys(&page), page.more), (boxes("m1").collect(), false));
-    assert!(scanned(&world) - before < 3 * 2_000 * 150, "it has gone through others' records");
+    ask(&mut world, 0, "mail");
+    for round in 1..500 {
+        ask(&mut world, round, &format!("note/{}", round % 7));
+        world.run_for(ms(5));
+    }
+    let mut replies = world.inbox(raw(READER)).iter().filter_map(|it| it.reply());
+    assert!(replies.any(|it| matches!(it, Reply::Answer { tag: 0, .. })));
 }
 
 #[test]
@@ -212,8 +267,8 @@ fn a_member_with_endless_searches_can_still_read_and_holds_up_no_other() {
     put_all(&mut world, mail("m2", 0..200), 100_000);
     let (seal, greedy, began) = (seal(&mut world), MemberId(3), world.now());
     let before = world.instance(replica(0, 0)).store().scanned_bytes();
-    for limit in 1..200 {
-        let query = query(seal, SHARD, "mail", None, limit);
+    for round in 1..200 {
+        let query = query(seal, SHARD, "mail", ever_earlier(round), 1);
         for replica in SHARD.replicas() {
             world.send(
                 raw(greedy),
