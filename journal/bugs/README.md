@@ -550,7 +550,7 @@ likely to meet.
 - [616. A mirror took its user's table for one that had been dropped](616-name-of-a-dropped-table.md)
 - [720. A frozen key's writes ended as conflicts, or were denied for a false reason](720-frozen-key-told-of-conflicts.md)
 - [721. A user's extract of a mirrored table passed for the mirror's own](721-extract-passes-for-the-mirror.md)
-- [722. `--explain` often passed over a paused replica, and advice was about the wrong table](722-explanations-that-misled.md)
+- [722. Three explanations misled, or were missing](722-explanations-that-misled.md)
 - [571. A read of a cold counter took three readers in turn](571-three-readers-for-a-counter.md)
 - [710. `dev --tables` accepted a misspelt role](710-misspelt-role-in-a-trial.md)
 - [711. Without Harbor's tables, `mirror` did not say what was wrong](711-mirror-without-harbor.md)

@@ -87,7 +87,7 @@ impl Member {
             if result.is_ok() {
                 view.consult(&mut rw_set).await;
             }
-            story.end_reading();
+            story.end_reading(&run);
             // Or its batch would have to be copied to take it in.
             rw_set.earlier = None;
             let is_sound = result.is_ok() && rw_set.failed_write.is_none();

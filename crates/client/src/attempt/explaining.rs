@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::replace;
 use std::time::Instant;
 
-use ledgerline_protocol::{Culprit, Digest, Key, Reason, RuleId, Version, Violation};
+use ledgerline_protocol::{Culprit, Digest, Key, Reason, RuleId, Timestamp, Version, Violation};
 
 use super::read_write_set::ReadWriteSet;
 use super::run::Run;
@@ -20,6 +20,8 @@ struct Notes {
     /// When the phase that is under way began.
     since: Instant,
     is_reading: bool,
+    /// When the attempt had read all, by the replicas' clocks.
+    read_until: Option<Timestamp>,
     changes: Changes,
     /// The keys at which it can have lost last, for want of better evidence.
     suspects: Option<Culprit>,
@@ -62,10 +64,18 @@ impl Changes {
 
 impl Story {
     pub fn new() -> Story {
-        let (attempt, changes, suspects, is_reading) = Default::default();
+        let (attempt, changes, suspects, is_reading, read_until) = Default::default();
         Story(Explanation::current().map(|explanation| {
             let since = Instant::now();
-            Box::new(Notes { explanation, attempt, since, is_reading, changes, suspects })
+            Box::new(Notes {
+                explanation,
+                attempt,
+                since,
+                is_reading,
+                read_until,
+                changes,
+                suspects,
+            })
         }))
     }
 
@@ -75,10 +85,10 @@ impl Story {
         (notes.attempt, notes.is_reading) = (Some(Attempt { number, ..Attempt::default() }), true);
     }
 
-    pub fn end_reading(&mut self) {
+    pub fn end_reading(&mut self, run: &Run) {
         let Some(notes) = &mut self.0 else { return };
         notes.end_phase();
-        notes.is_reading = false;
+        (notes.is_reading, notes.read_until) = (false, Some(run.link.now()));
     }
 
     /// [`Run::recover`], with notes.
@@ -98,8 +108,11 @@ impl Story {
     pub fn fail(&self, run: &Run, error: &Error, rw_set: &ReadWriteSet) {
         let Some(notes) = &self.0 else { return };
         let link = run.link;
-        let find =
-            |it| rw_set.as_it_ran(link.now()).culprit(it, link.charter(), link.member, link.now());
+        // Its reads have been confirmed since it was denied, and the charter or a rule's `now` may have moved on.
+        let find = |it| {
+            let mut times = notes.read_until.into_iter().chain([link.now()]);
+            times.find_map(|at| rw_set.as_it_ran(at).culprit(it, link.charter(), link.member, at))
+        };
         let culprit = match error {
             Error::Conflict => notes.changes.busiest().map(Culprit::at).or(notes.suspects.clone()),
             Error::Denied(violation) => match &rw_set.unwritable {
@@ -186,8 +199,8 @@ fn in_words(Setback { error, reason, source, .. }: &Setback) -> String {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Entry, Levels, Stamp, Timestamp, Write};
-    use ledgerline_samples::{charter, key};
+    use ledgerline_protocol::{Charter, Entry, Level, Levels, Stamp, TableTerms, Write};
+    use ledgerline_samples::{charter, key, terms};
 
     use super::*;
     use crate::attempt::{Member, Options};
@@ -210,6 +223,39 @@ mod tests {
         };
         assert_eq!(blamed(&[[1, 1], [2, 2], [2, 3], [2, 4]]).as_deref(), Some("b"));
         assert_eq!(blamed(&[[1, 1], [2, 1], [2, 1], [2, 1]]), None);
+    }
+
+    #[tokio::test]
+    async fn a_denial_names_its_key_although_the_write_has_become_lawful_since() {
+        let gates = r#"
+            [[tables]]
+            pattern = "gate/{id}"
+            kind = "record"
+            group = ["id"]
+            read = ["anyone"]
+            write = ["anyone"]
+            fields = { opens = "number" }
+            rules = { "it is open" = "now >= opens" }"#;
+        let mut terms = terms();
+        terms.level = Level::THIRD;
+        terms.tables.extend(TableTerms::from_toml(gates).unwrap());
+        let charter = Charter::new(terms).unwrap().into();
+        let member = Member::new(Levels::BUILT, &charter, &key("m0")).unwrap();
+        let (run, mut rw_set) =
+            (Run::new(&member, &Options::default(), None), ReadWriteSet::default());
+        rw_set.write("gate/1".into(), Write::Put("opens=5".into()));
+        let error = Error::BrokenRule { table: "gate".into(), rule: "it is open".into() };
+        let blamed = |read_until| {
+            let why = Explanation::default();
+            let mut story = why.within(Story::new);
+            story.0.as_mut().unwrap().read_until = read_until;
+            story.fail(&run, &error, &rw_set);
+            why.culprit(&error)
+        };
+        assert_eq!(
+            [blamed(None), blamed(Some(Timestamp(4_000_000)))],
+            [None, Some(Culprit::at(&"gate/1".into()))]
+        );
     }
 
     #[tokio::test]
