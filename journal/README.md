@@ -178,7 +178,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Packages, alerts, and how we know that they work](packages.md)
 - [The shell: resuming an import, and what else was decided](shell.md)
 - [The ways in: runs, pacing, import and export](ways-in.md)
-- [Timing every way in](ways-in-timed.md): a command's start, and the cursor of `watch`
+- [Timing every way in](ways-in-timed.md): a command's start, and three costs for each item
 - [Python over the one client](python.md)
 - [Lines, denials, corrections and voids](a-claims-life.md)
 - [Reading and writing X12](x12.md)
