@@ -48,7 +48,8 @@ pub async fn check_recovery(vault: Vault<'_>, draft: &mut Draft) -> Result<Check
     let before = draft.before.clone();
     for (owner, key) in draft.keyring.lasting_mut().given.clone() {
         let earlier = before.keyring().given_by(&owner);
-        if earlier == Some(&key) {
+        // The keyring keeps other secrets there too, under names with a space, which no member's has.
+        if earlier == Some(&key) || owner.contains(' ') {
             continue;
         }
         let mut fits = BTreeSet::new();
