@@ -12,7 +12,7 @@ failure](../mirror-receipts.md) had been put down to slow receipts, which only m
 **Fix.** After 30 kills while loading, lives grow until the mirror is complete. The workload, the seeds, the deadline,
 the kills that are required and every assertion are as before.
 
-**It still fails on a starved machine.** It failed once in a loaded full run, just after the mirror's engine had moved to
+**It still failed on a starved machine.** It failed once in a loaded full run, just after the mirror's engine had moved to
 `crates/sql`, and that output was lost. An independent check saw it pass on four cores at a load average of 85. Three
 copies on two cores, at 130, all ran into the two minutes' deadline: each mirror was killed 36 to 41 times loading, and 0
 to 4 times complete. None had lost a row. The test was not run before the move under that load. But by reading, a step
@@ -25,4 +25,10 @@ asks and writes the same as before, and the two builds were timed side by side, 
 | The mirror's CPU | 0.37 to 0.41 s | 0.61 to 0.66 s |
 
 So the deadline measures the machine. Besides, lives that have grown long shrink only by a third each time, though
-a complete mirror must be killed ten times. The test is unchanged.
+a complete mirror must be killed ten times.
+
+**A trace showed that the test was still at fault.** A mirror is complete only between the last step of one seal and the first of the next. Beside 16 busy loops on two cores, steps of five
+claims stored about twice what the office added, so most kills found a step still to do. Each such kill made the next life longer, up to 51 s. Two copies of two failed, with no row lost or wrong.
+
+**Second fix.** After 40 s a mirror runs with the default step, as users run it, and the next life of one that is found complete is at most 2 s. The workload, the seeds, the deadline, the kills that are
+required and every assertion are as before. Under the same load, two copies of two passed.

@@ -158,8 +158,14 @@ fn kill_again_and_again(mirror: &Mirror, seed: u64) {
             Instant::now() < deadline,
             "killed {loading} times loading, and {complete} complete"
         );
-        // A load in steps of one claim is too long to fit between two kills.
-        let running = mirror.start(&["--batch", if loading < 5 { "1" } else { "5" }]);
+        // A load in steps of one claim is too long to fit between two kills. On a starved machine, steps of five barely
+        // keep up with the office, so that the mirror is seldom complete. It then gets those that users have.
+        let is_outrun = Instant::now() + PATIENCE * 2 / 3 > deadline;
+        let running = mirror.start(match loading {
+            ..5 => &["--batch", "1"],
+            _ if is_outrun => &[],
+            _ => &["--batch", "5"],
+        });
         std::thread::sleep(Duration::from_secs_f64(random.random_range(0.0..life)));
         drop(running);
         let (is_complete, lines) = mirror.check_whole();
@@ -170,6 +176,7 @@ fn kill_again_and_again(mirror: &Mirror, seed: u64) {
         // that loads fewer claims than the office adds, so in the end they grow until it has caught up.
         life = match lines > had {
             _ if !is_complete && loading >= 30 => life * 1.5,
+            true if is_complete => f64::min(life / 1.5, 2.0),
             true => life / 1.5,
             false => f64::min(life * 1.5, 2.0),
         };
