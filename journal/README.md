@@ -103,6 +103,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Queueing over quota](queueing.md), which eases a collapse but does not end it
 - [Reports and one window](reports-and-one-window.md), in place of the client's estimates of a queue
 - [One rule for a crowd of calls](one-rule-for-a-crowd.md)
+- [A client that stands still](a-client-that-stands-still.md)
 - [Past the limit](past-the-limit.md): whose queue a client should follow, and when to spill
 - [What feeds an overload](feeding-an-overload.md), and what a returning replica costs
 - [Earlier runs across machines](earlier-fleets.md)

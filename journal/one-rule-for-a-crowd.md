@@ -21,6 +21,11 @@ it was judged at the two ends of a run, so the first 32 calls of a gather were a
 
 Waiting calls no longer wake every 5 s. A line that is down empties as each passes its turn on. `Pace` is again only a window of turns.
 
+## Starved
+
+Two copies of the test of large calls shared 2 cores with 10 busy loops, on a machine whose load was about 100. The builds took turns. **Before, 4 of 8 copies failed, and now none of 8.**
+Those that passed took 74 to 105 s before, and 82 to 95 s now. With 4 busy loops, the old build passed 4 of 4 that day.
+
 ## What we did not build
 
 | option | why not |

@@ -239,6 +239,7 @@ likely to meet.
 - [681. One slow update cost the readers of twenty records their slot](681-one-update-spoils-a-slot.md)
 - [630. A gather of large calls could fail on a starved machine](630-large-gathers-on-a-starved-machine.md)
 - [695. A gather failed if its own event loop was busy for three seconds](695-gather-and-a-busy-loop.md)
+- [696. A client that had been stopped took that for an overload](696-a-stop-taken-for-an-overload.md)
 - [169. A member on a narrow link could not save a large value, or many at once](169-narrow-uplink.md) (**open**)
 - [170. A member on a narrow link could not read a large value](170-narrow-downlink.md) (**open**)
 - [171. A client took any new delay for an overload, and refused calls](171-delay-taken-for-a-queue.md)
