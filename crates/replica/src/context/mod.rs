@@ -16,6 +16,7 @@ mod watermark;
 use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
@@ -54,6 +55,8 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     pub signature_checks: SignatureChecks,
     /// The signatures that screens have verified for us.
     pub screened_verifications: u64,
+    /// What they have been told: whether members' requests are being refused.
+    is_turning_away: Arc<AtomicBool>,
     pub mac_keys: Arc<MacKeys>,
     /// Our own clock, for timers.
     pub now: Timestamp,
@@ -114,6 +117,7 @@ impl<S: Store> Context<S> {
             verifier,
             signature_checks: SignatureChecks::default(),
             screened_verifications: 0,
+            is_turning_away: Arc::default(),
             mac_keys,
             now: Timestamp::default(),
             clock: Timestamp::default(),

@@ -4,6 +4,7 @@
 //! A driver with threads to spare makes them there, for a whole batch. Whatever it has not checked, the tick checks
 //! by the same functions when it gets that far. So screening changes where the work is done, and no answer.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use ledgerline_protocol::{
@@ -49,6 +50,7 @@ pub struct Screen {
     signature_checks: SignatureChecks,
     /// It must not keep the store open.
     rows: Weak<SealedRows>,
+    is_turning_away: Arc<AtomicBool>,
 }
 
 impl<S: Store + ?Sized> Context<S> {
@@ -58,7 +60,13 @@ impl<S: Store + ?Sized> Context<S> {
             mac_keys: self.mac_keys.clone(),
             signature_checks: self.signature_checks.clone(),
             rows: Arc::downgrade(self.ledger.sealed_rows()),
+            is_turning_away: self.is_turning_away.clone(),
         }
+    }
+
+    /// A replica that is catching up needs its processors for that, and not for checking what it will refuse.
+    pub fn inform_screens(&self) {
+        self.is_turning_away.store(self.gate.is_behind(self.ledger.applied()), Relaxed);
     }
 
     /// Those of a tick's batches that are good, and within their senders' budgets.
@@ -78,8 +86,11 @@ impl Screen {
     pub fn check(&mut self, inbox: &mut Inbox) {
         let (shard, before) = (self.shard(), self.verifier.verifications());
         let (rows, mut budget) = (self.rows.upgrade(), Budget::WHOLE);
+        let is_turning_away = self.is_turning_away.load(Relaxed);
         for Arrival { from, content } in &mut inbox.arrivals {
             match content {
+                Content::Prepare { .. } | Content::Decide(_) | Content::Read(_)
+                    if is_turning_away => {}
                 Content::Prepare { header, part, screened } => {
                     *screened = self.check_part(*from, header, part, rows.as_deref(), &mut budget);
                 }

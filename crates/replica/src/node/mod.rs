@@ -280,6 +280,7 @@ impl<S: Store> Replica<S> {
     fn end_tick(&mut self) -> Result<Effects, StoreError> {
         let cx = &mut self.cx;
         cx.ledger.check()?;
+        cx.inform_screens();
         let mut effects = std::mem::take(&mut cx.effects);
         if let Some(hard_state) = cx.gate.take_unlogged() {
             // The store is never past `sealed`, so the newest copy is never pruned.
