@@ -219,13 +219,25 @@ mod tests {
         let (mut verifier, signature_checks) = (verifier(), SignatureChecks::default());
         verifier.refuse_longer_chains();
         signature_checks.begin_tick(TS);
-        Screen { verifier, mac_keys: keys_of(me), signature_checks, rows: Weak::new() }
+        Screen {
+            is_turning_away: Arc::default(),
+            verifier,
+            mac_keys: keys_of(me),
+            signature_checks,
+            rows: Weak::new(),
+        }
     }
 
     /// Another thread's.
     fn fork(Screen { verifier, mac_keys, signature_checks, .. }: &Screen) -> Screen {
         let (mac_keys, signature_checks) = (mac_keys.clone(), signature_checks.clone());
-        Screen { verifier: verifier.fork(), mac_keys, signature_checks, rows: Weak::new() }
+        Screen {
+            is_turning_away: Arc::default(),
+            verifier: verifier.fork(),
+            mac_keys,
+            signature_checks,
+            rows: Weak::new(),
+        }
     }
 
     fn checked(screen: &mut Screen, from: Address, messages: Vec<Message>) -> Inbox {

@@ -26,6 +26,9 @@ const LONGEST_RETRY: Duration = Duration::from_millis(500);
 const UNVOUCHED_FETCHES: usize = 8_192;
 const UNVOUCHED_ATTEMPTS: u32 = 6;
 
+/// A replica that lags still fetches so many at once. It could not otherwise complete an epoch by itself.
+const FEW_FETCHES: usize = 32;
+
 /// Why we want a transaction's outcome, from the weakest reason to the strongest.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Interest {
@@ -65,10 +68,11 @@ fn is_worth_fetching(cx: &Context, stamp: Stamp) -> bool {
     epoch == next || epoch > next && (epoch > cx.sealed() || !is_far_behind)
 }
 
-/// Whether a part that we need only for its writes had better be waited for. Its author's copy is most likely in our
-/// own backlog, and a copy of its epoch will bring it if not.
-fn can_wait(cx: &Context, entry: &Entry) -> bool {
-    cx.lags() && !entry.wants_part && cx.epoch_of(entry.stamp) > cx.sealed()
+/// Whether a part that we need only for its writes had better be waited for, when so many are `lacking`. Its author's
+/// copy is most likely in our own backlog, and a copy of its epoch will bring it if not.
+fn can_wait(cx: &Context, entry: &Entry, lacking: usize) -> bool {
+    let is_backlog = cx.lags() && lacking > FEW_FETCHES;
+    is_backlog && !entry.wants_part && cx.epoch_of(entry.stamp) > cx.sealed()
 }
 
 impl Resolver {
@@ -122,6 +126,7 @@ impl Resolver {
     }
 
     pub(super) fn ask_peers(&mut self, cx: &mut Context, table: &Table, stamp: Stamp) {
+        let lacking = self.fetches.len();
         let Some(fetch) = self.fetches.get_mut(&stamp) else { return };
         let entry = table.get(stamp);
         let is_vouched = entry.is_some_and(needs_part);
@@ -132,7 +137,7 @@ impl Resolver {
             self.fetches.remove(&stamp);
             return;
         }
-        if !wants_outcome && entry.is_some_and(|it| can_wait(cx, it)) {
+        if !wants_outcome && entry.is_some_and(|it| can_wait(cx, it, lacking)) {
             return cx.timers.set(stamp, Timer::Fetch, cx.now + LONGEST_RETRY);
         }
         // One peer at a time is asked for the part, which may be large.

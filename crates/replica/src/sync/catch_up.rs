@@ -73,6 +73,8 @@ pub(super) struct CatchUp {
     stuck: Option<(Epoch, Timestamp)>,
     /// We go on serving while we copy what was sealed through this epoch.
     accepted: Epoch,
+    /// The last epoch of which we were not listening to all.
+    missed: Epoch,
     delays: Delays,
     /// As the last replay left it.
     flow: Flow,
@@ -547,6 +549,9 @@ impl Syncer {
     }
 
     pub fn catch_up(&mut self, cx: &mut Context, table: &mut Table, epochs: &mut Epochs) {
+        if !cx.is_listening() {
+            self.catch_up.missed = cx.charter.epoch_of(cx.clock);
+        }
         let Some(mut replay) =
             self.catch_up.replay.take().or_else(|| self.begin_replay(cx, epochs))
         else {
@@ -585,13 +590,18 @@ impl Syncer {
     }
 
     /// One that is still far behind stays out, or it would serve and stop again in a moment. But if its
-    /// rounds gain nothing, it can get near the seals only by hearing what commits meanwhile.
+    /// rounds gain nothing, it can get near the seals only by hearing what commits meanwhile. It then has until it has
+    /// copied all that it missed. If it needs a copy even after that, listening has only taken its time.
     fn end_round(&mut self, cx: &mut Context, replay: &Replay, reached: Epoch) {
         let lag = cx.sealed().0.saturating_sub(reached.0);
         if !cx.is_listening() && (TOLERATED_LAG_EPOCHS..replay.first_lag).contains(&lag) {
             cx.gate.resume_at_newest_seal();
-        } else {
+        } else if reached < self.catch_up.missed {
             self.catch_up.accepted = cx.sealed();
+        }
+        // Nothing will turn up of an epoch that was sealed while we were not listening.
+        if lag > 0 && reached + 1 < self.catch_up.missed {
+            self.catch_up.stuck = Some((reached, cx.now - PATIENCE));
         }
         cx.gate.set_catching_up(false);
     }

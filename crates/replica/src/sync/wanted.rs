@@ -19,7 +19,7 @@ use crate::state::page_format::PAGE_BYTES;
 use crate::state::schema::{self, History, Stored, WANTED, Written};
 use crate::table::Table;
 
-/// The keys asked for in one page. They are found one by one, so more pages are quicker than longer.
+/// The most keys that are asked for in one page. They are found one by one, so more pages are quicker than longer.
 const KEYS_AT_ONCE: usize = lists::PAGE_KEYS;
 
 /// A record's writer, and the digest of its value.
@@ -31,11 +31,17 @@ pub(super) struct Wanted {
     next_row: Vec<u8>,
     /// Those that have been taken and have not come, and whether each is being asked for.
     taken: BTreeMap<Key, (Expected, bool)>,
+    /// How many to ask for at once. Documents fill a page sooner, and the rest of its keys would lose a round trip.
+    keys_in_a_page: usize,
 }
 
 impl Default for Wanted {
     fn default() -> Wanted {
-        Wanted { next_row: schema::end(WANTED), taken: BTreeMap::new() }
+        Wanted {
+            next_row: schema::end(WANTED),
+            taken: BTreeMap::new(),
+            keys_in_a_page: KEYS_AT_ONCE,
+        }
     }
 }
 
@@ -171,7 +177,7 @@ impl Wanted {
         let owned = cx.owned(Some(at));
         self.taken.retain(|key, _| owned.has(key.as_str()));
         let unasked = self.taken.iter_mut().filter(|(_, (_, is_asked))| !is_asked);
-        let keys = Vec::from_iter(unasked.take(KEYS_AT_ONCE).map(|(key, (_, is_asked))| {
+        let keys = Vec::from_iter(unasked.take(self.keys_in_a_page).map(|(key, (_, is_asked))| {
             *is_asked = true;
             key.clone()
         }));
@@ -210,6 +216,11 @@ impl Wanted {
 
     /// Of these keys, the first so many have come. The rest are to be asked for again.
     pub fn receive(&mut self, keys: &[Key], count: usize) {
+        if count == keys.len() {
+            self.keys_in_a_page = self.keys_in_a_page.max(2 * count).min(KEYS_AT_ONCE);
+        } else if count > 0 {
+            self.keys_in_a_page = count;
+        }
         for key in &keys[..count] {
             self.taken.remove(key);
         }

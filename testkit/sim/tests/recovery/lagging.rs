@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use ledgerline_protocol::{Draft, Key, Peer, ReplicaId, Request, Selection, Value, Write};
+use ledgerline_protocol::{Draft, Key, Peer, Phase, ReplicaId, Request, Selection, Value, Write};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, World, ms};
 
@@ -95,7 +95,7 @@ fn it_copies_only_the_records_whose_last_writes_it_missed() {
 
 /// Its peers' votes overtake the members' parts that are waiting in its sockets.
 #[test]
-fn while_it_lags_it_fetches_no_part_that_a_copy_will_bring() {
+fn while_it_lags_it_fetches_few_of_many_parts_that_a_copy_will_bring() {
     let (mut world, [_, r, a, ..]) = (with_a_sealed_record(), cast());
     let pages = drop_peer_to(&mut world, r, |peer| matches!(peer, Peer::Page { .. }));
     let cut = world.isolate(r);
@@ -106,13 +106,16 @@ fn while_it_lags_it_fetches_no_part_that_a_copy_will_bring() {
     let late = world
         .hold_if(move |it| it.is_to(r) && matches!(it.request(), Some(Request::Prepare { .. })));
     let fetches = count_fetches(&mut world, r);
-    save(&mut world, KEY, "late");
-    assert!(world.health(r).transactions > 0, "it has not heard of it");
+    for number in 0..200 {
+        let write = world.put(AUTHOR, &format!("rec/r0/g/{number}"), "late");
+        world.start_commit(&write);
+    }
+    world.run_until(|world| world.health(r).transactions >= 200);
     world.run_for(ms(5_000));
-    assert_eq!(fetches.get(), 0);
+    assert!(fetches.get() < 50, "it has asked {} times", fetches.get());
     [pages, late].into_iter().for_each(|rule| world.lift(rule));
     world.settle();
-    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("late"));
+    assert_eq!(value_at(&mut world, r, "rec/r0/g/199").as_deref(), Some("late"));
 }
 
 #[test]
@@ -146,5 +149,26 @@ fn a_liar_that_withholds_a_page_holds_up_one_round_of_many() {
     assert!(write_for(6) > 0);
     assert_eq!(write_for(14), 0);
     world.lift(deaf);
+    world.settle();
+}
+
+/// Each epoch has a commit that it never hears of, and each round of copying takes longer than an epoch.
+#[test]
+fn one_that_needs_a_copy_after_all_that_it_has_heard_stops_listening() {
+    let (mut world, r) = (with_a_sealed_record(), cast()[1]);
+    let hindrance = world.rule(move |it| match it.peer() {
+        Some(Peer::Page { .. }) => Fate::Delay(ms(3_000)),
+        Some(Peer::Batch(_)) if it.is_to(r) && !it.is_from(r) => Fate::Drop,
+        None if it.is_to(r) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    let has_stopped = (0..120).any(|number| {
+        save(&mut world, &format!("rec/r0/g/{number}"), "missed");
+        world.run_for(ms(500));
+        world.phase(r) == Some(Phase::CatchingUp)
+    });
+    assert!(has_stopped);
+    world.lift(hindrance);
+    assert_all_serve_within_a_minute(&mut world, &[r]);
     world.settle();
 }
