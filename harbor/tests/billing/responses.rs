@@ -184,7 +184,8 @@ fn costly_documents() -> [String; 3] {
 
     let x12 = format!(
         "NM1*85*2*H*****XX*1234567893~SBR*P~NM1*IL*1*L*A****MI*W1001~NM1*PR*2*P*****PI*60054~\
-         CLM*C*100***11:B:1~SBR*S~{}SBR*T~NM1*PR*2*P*****PI*9~LX*1~SV1*HC:73721*100*UN*1~{}",
+         CLM*C*100***11:B:1~SBR*S~{}SBR*T~NM1*PR*2*P*****PI*9~LX*1~SV1*HC:73721*100*UN*1~\
+         DTP*472*D8*20270104~{}",
         "X~".repeat(250_000),
         "SVD*9*0~".repeat(60_000)
     );
