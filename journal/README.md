@@ -221,6 +221,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Independent checks of 445b97c2, and of the first fixes](checks-of-445b97c2.md)
 - [Independent checks of the fixes of the known wrong answers](checks-of-the-fixes.md)
 - [An independent check of the replica's threads](check-of-the-planes.md)
+- [The upgrade to 0.4.0, checked with the old releases' own programs](checking-the-upgrade.md)
 - [The promises of 0.4.0, checked from outside](checking-0.4.0.md)
 - [Were the restaged tests as strict?](restaged-tests.md)
 - [Tests that were eased after they failed](eased-tests.md), and what to restore

@@ -11,5 +11,8 @@ it back. The comment on the type mentioned only the first half of that.
 keeps all of those. It also drops two new fields from the keyring's copy of its history, but the ledger has them, and
 without them a recovery only asks for `--may-reopen`.
 
+**What failed.** The check after a recovery at first took a new such entry for a member's key, and searched the claims for
+it. `a_member_whose_key_was_replaced_does_not_pay_twice` showed that, and the check now skips those names.
+
 **Test.** `release_0_3_keeps_the_parts_secrets_of_a_keyring_that_it_changes`. With the old program itself, `rotate` and
 `recover` now keep every secret.
