@@ -323,7 +323,9 @@ impl<T> Limit<T> {
     /// Takes back a permit. If its request was sent, the windows of its shards follow the `feedback`.
     pub fn finish(&mut self, permit: Permit, feedback: Option<Feedback>, now: Timestamp) {
         let absent = feedback.as_ref().map(|_| self.absence.end_trip(permit.absence));
-        let absent = absent.unwrap_or_default();
+        // The work on large requests keeps a driver from its beat too, and that is a queue of its own making.
+        let is_small = permit.weights.iter().all(|(_, weight)| *weight == 1);
+        let absent = absent.filter(|_| is_small).unwrap_or_default();
         let took = now.since(permit.sent_at).saturating_sub(absent);
         for (shard, weight) in permit.weights {
             let gate = &mut self.shard(shard).gate;

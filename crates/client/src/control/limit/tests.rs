@@ -414,6 +414,16 @@ fn a_client_that_stands_still_in_one_trip_after_another_allows_for_that_before_i
 }
 
 #[test]
+fn a_large_request_is_not_excused_since_it_may_be_what_kept_the_client_busy() {
+    let mut bench = Bench::new();
+    bench.call_with(&[0], |it| it.bytes = LARGE);
+    bench.stop_for(2_000);
+    bench.answer();
+    (0..FULL).for_each(|_| _ = bench.call(&[0]));
+    assert_eq!(bench.sent.len(), FULL / 2);
+}
+
+#[test]
 fn a_wait_that_runs_out_in_such_a_stop_goes_on_until_the_time_for_sending_is_over() {
     let mut bench = Bench::overloaded();
     let [first, second] = [(); 2].map(|()| bench.call(&[0]));
