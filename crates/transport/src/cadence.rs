@@ -20,8 +20,9 @@ const FREE_WAIT: Duration = Duration::from_micros(80);
 const SATURATED_WAIT: Duration = Duration::from_micros(300);
 
 /// With few messages there is nothing to gather, so the period is at most this for each message
-/// that arrives in a second.
-const PERIOD_PER_RATE: Duration = Duration::from_micros(10);
+/// that arrives in a second. Twice this saved 3% of the processor time, but the slowest calls took half as long again:
+/// see `journal/beside-a-serving-liar.md`.
+const PERIOD_PER_RATE: Duration = Duration::from_micros(5);
 
 /// Moves an estimate a quarter of the way to a sample.
 fn smoothed(estimate: Duration, sample: Duration) -> Duration {
