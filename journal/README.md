@@ -122,6 +122,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [What a transaction need not ask, send or write](needless-work.md)
 - [Fewer bytes in the log and the history](fewer-bytes.md), and why documents are still written twice
 - [What a transaction sends, and what that costs](the-wires-account.md)
+- [Beside a liar that stays in service](beside-a-serving-liar.md), and what is left of the gap to 12,000 a second
 - [Which calls run twice, and which are never saved](second-attempts.md)
 - [Excerpts: one batch for all of a patient's hospitals](excerpts.md)
 - [Optimising the programs as a whole](build-settings.md)

@@ -33,6 +33,7 @@ it gives about 3.6 KB for Zstandard and 2.3 for linked blocks, and less as ticks
 
 They are the commits "Compress the log as one Zstandard stream, and the history with LZ4" and "Link the log's LZ4 blocks, in place
 of Zstandard". Both ran all the log's tests in both formats. Take the second if a disk ever binds before the processors do.
+[On 16 shards](beside-a-serving-liar.md#bytes) it later saved only 0.2 KB.
 
 ## The history
 

@@ -74,6 +74,7 @@ also have the rule for outcomes that is described below, and those with longer t
 **A tick has a fixed price of about 0.7 ms, and a step next to none.** By itself the longer tick takes 105 µs from replicas, of which
 clients spend 30 on more steps, and it adds 9 ms to the median. By itself the shorter step costs nothing that shows but 0.8 writes, and takes 8 ms off.
 Together they save 3% at the same median. Neither acts while a processor is free, so an idle cluster's call is as it was.
+The doubled rest [was later taken back](beside-a-serving-liar.md#ticks), since it harmed lower rates.
 
 ## The attack
 
