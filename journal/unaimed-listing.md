@@ -78,8 +78,10 @@ lookups in four jobs for each page, the second row was 87,000 to 109,000. The no
 - **A member with very many keys needs several passes.** A list holds about 760,000 keys of 18 bytes, or 200,000 of 80. By
   arithmetic, an insurer with 5 million claims in a shard needs 25 passes. Within a seal's 4 hours that allows a table of about
   45 GiB there, where one search allowed 1,100. Beyond that the listing expires. Lists on the disk would mend it.
-- **Memory** for one member at a replica is at most 64 MiB of lists, beside its 16 MiB of pages. Nothing bounds the sum below
-  340 times that, though a member reaches it only with that many keys of its own.
+- **Memory** for one member at a replica is at most 64 MiB of lists, beside its 16 MiB of pages. At first nothing bounded the
+  sum. Now all lists [share one room](bugs/780-lists-of-keys-unbounded.md), and a crowd makes each shorter.
+- A member's fifth listing at once is refused as unavailable if four passes outlast its timeout. Before, a narrow one was over too
+  soon for that.
 - Lookups go through the block cache, as other reads do. The old search did not.
 
 ## What we got wrong

@@ -559,3 +559,4 @@ likely to meet.
 - [741. After going back, a hospital's claims were not compared with those to other insurers](741-claims-after-going-back.md)
 - [742. The last release dropped the secrets for older parts from a keyring](742-parts-secrets-dropped.md)
 - [743. A payment of a stored ruling needed the keyring, and no page said so](743-paying-needs-the-keyring.md)
+- [780. Members' lists of keys could fill a replica's memory](780-lists-of-keys-unbounded.md)

@@ -147,7 +147,11 @@ impl Failure {
             Error::Unavailable(Outage::NoListings) => {
                 advised(Exit::Other, "Until then, name each group, as in rec/r0/ward-3.")
             }
-            Error::Expired(Expiry::Listing | Expiry::Grants) => {
+            Error::Expired(Expiry::Listing) => advised(
+                Exit::NotFound,
+                "Run it again, to begin at a new seal. If it ran for 4 hours, export narrower prefixes one at a time.",
+            ),
+            Error::Expired(Expiry::Grants) => {
                 advised(Exit::NotFound, "Run it again, to begin at a new seal.")
             }
             Error::Unavailable(Outage::TooOld(_)) => {

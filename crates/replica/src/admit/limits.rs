@@ -129,6 +129,10 @@ pub(super) const MOST_SHARED_ROOM_BYTES: usize = 1_200 << 20;
 pub(super) const MEMORY_PER_UNSPILLED: usize = 8;
 pub(super) const LEAST_UNSPILLED_BYTES: usize = LEAST_SHARED_ROOM_BYTES / 3;
 
+/// The keys that passes over tables have found take this share of the machine's memory, or the least if that is more.
+pub(super) const MEMORY_PER_KEY_LISTS: usize = 16;
+pub(super) const LEAST_KEY_LISTS_BYTES: usize = 64 << 20;
+
 // The scheduler.
 
 /// The longest that a tick goes on with one kind of job. For the first half of that it takes them as they came.

@@ -48,8 +48,8 @@ pub(crate) use allowance::{Allowance, Taken};
 pub(crate) use backlog::{ScreenedPart, Waiting};
 pub use limits::READER_JOBS;
 use limits::{
-    BACKLOG_BYTES, CHANGE_WORK_BYTES, FEW_LOCKS, KEY_QUOTA_BYTES, LATE_ADD_GRACES, LOCKS_MET,
-    NEW_TERMS_BYTES,
+    BACKLOG_BYTES, CHANGE_WORK_BYTES, FEW_LOCKS, KEY_QUOTA_BYTES, LATE_ADD_GRACES,
+    LEAST_KEY_LISTS_BYTES, LOCKS_MET, MEMORY_PER_KEY_LISTS, NEW_TERMS_BYTES,
 };
 pub(crate) use limits::{
     ERRAND_WEIGHT, LARGE_LANE, LONG_LANE, Lane, PARKED_READS, PASSING_WORK_BYTES,
@@ -507,6 +507,11 @@ impl Policy {
 
     pub fn size_for(&mut self, memory_bytes: usize) {
         self.room.memory_bytes = memory_bytes;
+    }
+
+    /// The room for the keys of all members' listings.
+    pub fn key_lists_bytes(&self) -> usize {
+        (self.room.memory_bytes / MEMORY_PER_KEY_LISTS).max(LEAST_KEY_LISTS_BYTES)
     }
 
     pub fn has_room(&self, member: MemberId, weight: usize) -> bool {

@@ -3,6 +3,7 @@
 mod check;
 mod errands;
 mod feed;
+mod key_list;
 mod line;
 mod priority;
 mod serve;

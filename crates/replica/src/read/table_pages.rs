@@ -49,7 +49,7 @@ pub(super) struct TablePages {
     holds: Holds,
     readers: BTreeMap<MemberId, Reader>,
     /// They outlast their searches, for as long as their seals are kept.
-    keys: BTreeMap<MemberId, KeyLists>,
+    keys: KeyLists,
 }
 
 #[derive(Default)]
@@ -174,7 +174,7 @@ impl TablePages {
     /// Takes in the strides that have ended, sends the pages that are ready, and begins the next strides.
     pub fn step(&mut self, cx: &mut Context, disclosures: &mut Disclosures) {
         if self.holds.review(cx) {
-            self.keys.retain(|_, lists| lists.keep_seals(cx, |cx, seal| self.holds.has(cx, seal)));
+            self.keys.keep_seals(cx, |cx, seal| self.holds.has(cx, seal));
         }
         self.readers.retain(|member, reader| {
             reader.end_stride(cx, *member);
@@ -275,7 +275,7 @@ impl Reader {
         cx: &mut Context,
         member: MemberId,
         mut search: Search,
-        keys: &mut BTreeMap<MemberId, KeyLists>,
+        keys: &mut KeyLists,
     ) {
         let State::Waiting(scan) = search.state else { unreachable!("only those take turns") };
         let is_in_use = |seal, prefix: &Key| {
@@ -284,7 +284,7 @@ impl Reader {
         };
         search.state = match scan.listing().sight().own_range() {
             Some(range) => State::stride(cx, move || scan.read_range(range)),
-            None => match keys.entry(member).or_default().turn(cx, &scan, is_in_use) {
+            None => match keys.turn(cx, &scan, is_in_use) {
                 Turn::Listed(list) => State::stride(cx, move || scan.read_keys(&list)),
                 Turn::Passing { work_bytes, next_at } => {
                     self.charge(cx, member, work_bytes);

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::Timestamp;
 
+use super::key_list::KeyList;
 use super::table_scan::{Damaged, Listing, STRIDE_BYTES};
 use crate::context::Context;
 use crate::io::{Plane, Ticket};
@@ -18,23 +19,12 @@ use crate::io::{Plane, Ticket};
 /// A turn of a pass lasts this long, which is several times what its stride takes to read.
 pub(super) const STRIDE_TIME: Duration = Duration::from_millis(50);
 
-/// A list is full at this size. The keys beyond it need another pass.
-const LIST_BYTES: usize = 16 << 20;
-
-/// The first keys of a listing that follow some key, in order.
-pub(super) struct KeyList {
-    after: String,
-    text: String,
-    /// Where each key begins in the text.
-    starts: Vec<u32>,
-    /// Whether the listing has keys for which there was no room.
-    is_cut_short: bool,
-}
-
 pub(super) struct Pass {
     paid_bytes: usize,
     next_at: Timestamp,
-    /// One of the two has the walk.
+    /// The least room that its list has been given.
+    room_bytes: usize,
+    /// One of the two has the walk, unless that has met damage.
     resting: Option<Box<Walk>>,
     running: Option<Ticket<Result<Box<Walk>, Damaged>>>,
 }
@@ -54,50 +44,23 @@ struct Walk {
     list: KeyList,
 }
 
-impl KeyList {
-    fn new(after: &str) -> KeyList {
-        KeyList { after: after.into(), text: String::new(), starts: vec![], is_cut_short: false }
-    }
-
-    fn offer(&mut self, key: &str) {
-        if key <= self.after.as_str() {
-            return;
-        }
-        self.is_cut_short = self.text.len() + size_of_val(&*self.starts) >= LIST_BYTES;
-        if !self.is_cut_short {
-            self.starts.push(self.text.len() as u32);
-            self.text.push_str(key);
-        }
-    }
-
-    fn key(&self, place: usize) -> &str {
-        let end = self.starts.get(place + 1).map_or(self.text.len(), |it| *it as usize);
-        &self.text[self.starts[place] as usize..end]
-    }
-
-    pub fn keys_after(&self, after: &str) -> impl Iterator<Item = &str> {
-        let place_of = |start: &u32| self.starts.partition_point(|it| it < start);
-        let first = self.starts.partition_point(|start| self.key(place_of(start)) <= after);
-        (first..self.starts.len()).map(|place| self.key(place))
-    }
-
-    /// Whether it has the listing's next key after this one, or shows that there is none.
-    pub fn covers(&self, after: &str) -> bool {
-        self.after.as_str() <= after
-            && (!self.is_cut_short || self.keys_after(after).next().is_some())
-    }
-
-    pub fn ends_listing_at(&self, key: &str) -> bool {
-        !self.is_cut_short && self.keys_after(key).next().is_none()
-    }
-}
-
 impl Pass {
     /// One that lists the keys `after` this.
-    pub fn new(listing: Listing, after: &str) -> Pass {
+    pub fn new(listing: Listing, after: &str, room_bytes: usize) -> Pass {
         let (place, list) = (Some(String::new()), KeyList::new(after));
         let resting = Some(Box::new(Walk { listing, place, work_bytes: 0, list }));
-        Pass { paid_bytes: 0, next_at: Timestamp::default(), resting, running: None }
+        Pass { paid_bytes: 0, next_at: Timestamp::default(), room_bytes, resting, running: None }
+    }
+
+    /// Takes in a stride that has ended, and cuts the list to this room, or to any less that it was given before.
+    pub fn cut_to(&mut self, cx: &mut Context, room_bytes: usize) {
+        self.room_bytes = self.room_bytes.min(room_bytes);
+        if let Some(walked) = self.running.as_mut().and_then(Ticket::take) {
+            (self.resting, self.running) = (walked.ok(), None);
+        }
+        if let Some(rest) = self.resting.as_mut().and_then(|it| it.list.cut_to(self.room_bytes)) {
+            cx.jobs.free(rest);
+        }
     }
 
     /// It has no turn after the one that ends it.
@@ -105,9 +68,9 @@ impl Pass {
         if cx.now < self.next_at {
             return Turn::Passing { work_bytes: 0, next_at: self.next_at };
         }
-        if let Some(walked) = self.running.as_mut().and_then(Ticket::take) {
-            let Ok(walk) = walked else { return Turn::Damaged };
-            (self.resting, self.running) = (Some(walk), None);
+        self.cut_to(cx, self.room_bytes);
+        if self.resting.is_none() && self.running.is_none() {
+            return Turn::Damaged;
         }
         let is_paid_for = |walk: &Walk, paid_bytes| walk.work_bytes <= paid_bytes;
         let has_ended = |it: &mut Box<Walk>| it.place.is_none() && is_paid_for(it, self.paid_bytes);

@@ -9,7 +9,7 @@ use ledgerline_protocol::{
     decode_stored, limits,
 };
 
-use super::table_pass::KeyList;
+use super::key_list::KeyList;
 use crate::io::{ROW_WORK_BYTES, Snapshot};
 use crate::state::schema::{self, Stored};
 

@@ -104,7 +104,7 @@ fn all_pages(world: &mut World, seal: Epoch, prefix: &str, limit: u32) -> Vec<St
     all
 }
 
-/// A list of 16 MiB has room for 64,528 of these keys, so one page has keys from two lists.
+/// A list of 16 MiB has room for 64,512 of these keys, so one page has keys from two lists.
 #[test]
 fn keys_that_do_not_fit_one_list_are_found_by_another_pass() {
     let mut world = World::new(setup());
@@ -120,6 +120,51 @@ fn keys_that_do_not_fit_one_list_are_found_by_another_pass() {
     }
     world.run_for(ms(20));
     assert_eq!(keys(&read(&mut world, READER, late).unwrap()), own[65_998..]);
+}
+
+/// The reader has 5 MB of keys. With 28 other lists, each has 2.3 MB of the least room, so it needs three.
+#[test]
+fn a_crowd_of_listings_shortens_a_members_lists_and_takes_nothing_from_its_listing() {
+    let mut world = World::new(setup());
+    let own = Vec::from_iter((0..20_000).map(|id| format!("mail/{id:0122}/m1/{:0125}", 0)));
+    put_all(&mut world, own.iter().cloned(), 1);
+    // Each listing has another limit, so that it gets no page that was kept.
+    let mut limits = 7_000..;
+    let mut list = |world: &mut World, seal| {
+        let before = scanned_bytes(world);
+        assert!(all_pages(world, seal, "mail", limits.next().unwrap()) == own);
+        scanned_bytes(world) - before
+    };
+    let crowd = |world: &mut World, seal| {
+        for (member, tag) in
+            [0, 2, 3, 4, 5, 6, 7].into_iter().flat_map(|it| (0..4).map(move |n| (it, n)))
+        {
+            for replica in SHARD.replicas() {
+                let query = query(seal, SHARD, &format!("note/{tag}"), None, 1);
+                world.send(
+                    raw(MemberId(member)),
+                    replica,
+                    Request::Read { tag, query, full: false },
+                );
+            }
+        }
+    };
+    let first = seal(&mut world);
+    let one_pass = list(&mut world, first);
+    assert_eq!(list(&mut world, first), 0);
+
+    // A list that has been made is cut.
+    crowd(&mut world, first);
+    world.run_for(ms(1_000));
+    assert_eq!(list(&mut world, first), 2 * one_pass);
+
+    // The room comes back with their seal's end, and a list that is being made is cut too.
+    world.run_for(ms(130_000));
+    let second = seal(&mut world);
+    assert_eq!(list(&mut world, second), one_pass);
+    let third = seal(&mut world);
+    crowd(&mut world, third);
+    assert_eq!(list(&mut world, third), 3 * one_pass);
 }
 
 #[test]
