@@ -80,7 +80,7 @@ fn porcupine_passes_a_small_history() {
 
 #[test]
 fn porcupine_passes_a_small_history_under_attack() {
-    judge(porcupine, Workload { misbehaving_percent: 4, ..small() }, &["--liars", "mixed"]);
+    judge(porcupine, Workload { misbehaving_percent: 4, ..small() }, &["--liars", "restless"]);
 }
 
 #[test]
@@ -90,5 +90,5 @@ fn adya_passes_a_large_history() {
 
 #[test]
 fn adya_passes_a_large_history_under_attack() {
-    judge(adya, Workload { misbehaving_percent: 6, ..large() }, &["--liars", "mixed"]);
+    judge(adya, Workload { misbehaving_percent: 6, ..large() }, &["--liars", "restless"]);
 }

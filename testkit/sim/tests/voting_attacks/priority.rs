@@ -1,6 +1,5 @@
 //! What a member's priority can do to others' writes, and what it cannot.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_commit::{Breadth, Done};
@@ -84,13 +83,13 @@ fn two_calls_that_each_read_what_the_other_updates_do_not_refuse_each_other() {
     world.run(HONEST, draft([(X, x), (Y, y)], [(Y, put("updated"))]));
 }
 
-/// The times in their second at which writes are stamped that a hostile reader has refused.
-fn refused_at_ms(round_trip_ms: u64) -> BTreeSet<u64> {
+/// The times in their second at which writes are stamped that a hostile reader has refused, in three rounds.
+fn refused_at_ms(round_trip_ms: u64) -> Vec<u64> {
     let mut world = world();
     world.set_weather(Weather { latency: ms(round_trip_ms) / 2, ..Weather::default() });
     world.run_for(ms(2_000));
     make_busy(&mut world, X);
-    let mut refused = BTreeSet::new();
+    let mut refused = Vec::new();
     for call in 0..60 {
         // That is 25 ms into each twentieth of a second in turn.
         let ts = Timestamp((world.now() + ms(200)).0.next_multiple_of(1_000_000))
@@ -99,7 +98,7 @@ fn refused_at_ms(round_trip_ms: u64) -> BTreeSet<u64> {
         ask(&mut world, ATTACKER, call, &[(X, Use::Read), (GROUP, Use::Scan)]);
         let write = world.build_at(HONEST, &blind(X), ts);
         if matches!(world.commit(&write), Done::Aborted { .. }) {
-            refused.insert(ts.0 / 1_000 % 1_000);
+            refused.push(ts.0 / 1_000 % 1_000);
             world.run_for(ms(400));
             world.run(HONEST, blind(X));
         }
@@ -110,13 +109,13 @@ fn refused_at_ms(round_trip_ms: u64) -> BTreeSet<u64> {
 #[test]
 fn however_often_it_is_asked_for_it_refuses_only_the_writes_of_200_ms_in_each_second() {
     for round_trip_ms in [2, 10] {
-        assert_eq!(refused_at_ms(round_trip_ms), [25, 75, 125, 175].into());
+        assert_eq!(refused_at_ms(round_trip_ms), [25, 75, 125, 175].repeat(3));
     }
 }
 
 #[test]
 fn or_of_400_ms_between_distant_replicas() {
-    assert_eq!(refused_at_ms(70), [25, 75, 125, 175, 225, 275, 325, 375].into());
+    assert_eq!(refused_at_ms(70), [25, 75, 125, 175, 225, 275, 325, 375].repeat(3));
 }
 
 /// Takes a turn at [`X`] for a call that is `age` old, as a slot begins. Returns when that came, in its second.
