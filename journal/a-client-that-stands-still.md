@@ -46,7 +46,7 @@ Two more pairs had the final design. With long spells it saved all, against 98.0
 
 - While a window is in use, a driver runs at least every 50 ms. What a gap has beyond that is an **absence**. It is left out of round trips and of a shard's silence, and it excuses an abort for lateness if it was most of the trip.
 - A request of 16 KiB or more is not excused, since the work on it may be what kept the driver from its beat. While it was, starved gathers of 250 writes of 1 MiB left outcomes unknown
-  in 4 runs of 24. The build before these rules did so in none of 16. We inferred the cause, and did not trace it.
+  in 4 runs of 24. The build before these rules did so in none of 16, and the final one in none of 32. We inferred the cause, and did not trace it.
 - A wait in line that runs out during an absence goes on, until the call's time for sending is over.
 - An absence that two trips in a row have met is expected in the next, and a commit needs that much more time left.
 - The callers' lag counts once it has shown twice in a row, and only while over 32 of the window are in use.
