@@ -65,7 +65,32 @@ to 874. At level 2 they get the same by writing at one moment (15, and 665 ms).
 
 ## On real processes
 
-No run has yet been made on idle cores.
+**No run was made on idle cores.** All used two shards on four cores of a machine with two to six times the work that it had
+cores for, which changed from minute to minute. In the rows with two figures, both builds ran at the same moment on the same cores, unless
+the row says otherwise. "Before" is 499a211d. No audit found a violation.
+
+| | round trip | before | now |
+|---|---|---|---|
+| Harbor at 500 a second, with mixed liars and every attack: no votes for priority, and p99. In turn; "before" has the attack added | local | 696, 319 ms | 0, 189 ms |
+| Six shapes of call beside four members that keep putting each record: calls saved | 10 ms | | 60 of 60 |
+| The same, at the machine's busiest | 30 ms | | **35 of 60,** and 21 puts failed |
+| The same again, with the new client in both | 30 ms | 30 of 30 | 30 of 30 |
+| Reads of 2 to 20 records, 20 a second for 50 s: reads saved | 10 ms | 95.8% | **96.7%** |
+| The same for 180 s: reads saved, and writes. The writers' median was 158 ms | 30 ms | | **97.7%,** 99.96% |
+| The same again, when that median was 480 ms | 30 ms | 30.0%, 91.8% | **32.5%,** 89.9% |
+| The same for 45 s, twice, by the switches for the old rules and for the age of 800 ms | 30 ms | 27 and 25% | 43 and 33% |
+| Updates of two records, 90 a second: saved | 10 ms | 48.6% | 47.0% |
+| The same at 33 | 30 ms | 89.4% | 86.1% |
+| One record that is offered 100 updates a second: saved a second | 10 ms | 14.5 | 14.6 |
+| Zipf at 250 a second, twice in turn: p99, with all saved | 10 ms | 655 and 97 ms | 94 and 129 ms |
+| Zipf at 200: saved | 30 ms | 97.7% | 97.7% |
+
+**So 99.9% is not shown for many-record reads or for pairs, and the gain from [bug 681](bugs/681-one-update-spoils-a-slot.md)'s fix is small or within the noise.**
+What binds both here is the records' capacity, which the machine had halved: one took 14.5 updates a second at 10 ms, where the simulator's takes 33.
+The pairs were thus at two thirds of capacity or more, and not at a third. Five writes a second then fill a record at 30 ms, and a trace
+showed an overdue update at some record in every slot. In four runs of 25 to 30 s in which the writers' median stayed near 200 ms or below, with the
+age at 2 s or more, all 2,071 reads were saved. We guessed that the client's window was holding the 20 reads back, but in most slots only one to three records were slow.
+`scripts/rivals.py steps 30 --rate 20 --seconds 180` on idle cores is the measurement that is still owed.
 
 ## Mechanisms
 

@@ -13,7 +13,7 @@
 any slot that it can use. Anyone may update a reserved record.
 
 **What is left.** Where the machine is so slow that the records have no time to spare, this is [bug 590](590-readers-of-a-full-record.md).
-[The figures](../bounding-priority.md#on-real-processes) are in the journal.
+[The figures](../bounding-priority.md#on-real-processes) do not show the 99.9% that is aimed at.
 
 **Tests.** `readers_have_the_rest_of_that_slot_and_yield_to_no_update_for_its_priority_alone`,
 `a_reader_waits_for_a_slot_for_as_long_as_it_may_read`, and `anyone_may_update_a_record_that_is_reserved`.
