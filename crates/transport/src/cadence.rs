@@ -3,7 +3,8 @@
 //! A round has a price however little is in it: a wake-up, cold caches, a write to each connection,
 //! and for a replica a sync and a signature. While a processor is free that price buys latency, and
 //! rounds follow each other at once. When threads queue for the processors, it is taken from useful
-//! work, so rounds grow further apart until the queue is short again.
+//! work, so rounds grow further apart until the queue is short again. They do so too while answers are slow to come,
+//! since a short wait is then hardly felt, and fewer packets relieve whatever is slow.
 
 use std::cell::RefCell;
 use std::fs::File;
@@ -23,6 +24,11 @@ const SATURATED_WAIT: Duration = Duration::from_micros(300);
 /// that arrives in a second. Twice this saved 3% of the processor time, but the slowest calls took half as long again:
 /// see `journal/beside-a-serving-liar.md`.
 const PERIOD_PER_RATE: Duration = Duration::from_micros(5);
+
+/// An exchange that is this quick leaves no time to spare. Of what one takes beyond that, a sixth is spent on gathering.
+const QUICK_TRIP: Duration = Duration::from_millis(40);
+const TRIP_PER_PERIOD: u32 = 6;
+const LONGEST_BY_TRIP: Duration = Duration::from_millis(24);
 
 /// Moves an estimate a quarter of the way to a sample.
 fn smoothed(estimate: Duration, sample: Duration) -> Duration {
@@ -74,15 +80,23 @@ pub struct Cadence {
     longest: Duration,
     sampled: Instant,
     messages: u32,
-    /// The periods that the rate of messages allows, and that the wait for a processor calls for.
+    /// The period that the rate of messages allows.
     by_rate: Duration,
+    /// The periods that the wait for a processor, and that for answers, call for.
     by_wait: Duration,
+    by_trip: Duration,
 }
 
 impl Cadence {
     pub fn new(longest: Duration) -> Cadence {
-        let (messages, by_rate, by_wait) = Default::default();
-        Cadence { longest, sampled: Instant::now(), messages, by_rate, by_wait }
+        let (messages, by_rate, by_wait, by_trip) = Default::default();
+        Cadence { longest, sampled: Instant::now(), messages, by_rate, by_wait, by_trip }
+    }
+
+    /// Notes how long an exchange with other machines took.
+    pub fn note_trip(&mut self, took: Duration) {
+        let spare = took.saturating_sub(QUICK_TRIP) / TRIP_PER_PERIOD;
+        self.by_trip = smoothed(self.by_trip, spare.min(LONGEST_BY_TRIP));
     }
 
     /// Notes a round that `began` with so many `messages`, and says when the next may begin.
@@ -99,7 +113,11 @@ impl Cadence {
             let pressure = wait().saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT);
             (self.sampled, self.by_wait) = (began, self.longest.mul_f64(pressure.min(1.0)));
         }
-        began + self.by_wait.min(self.by_rate)
+        began + self.period()
+    }
+
+    pub fn period(&self) -> Duration {
+        self.by_wait.max(self.by_trip).min(self.by_rate)
     }
 
     /// How long it is worth delaying a message to save a write, however few there are.
@@ -132,6 +150,18 @@ mod tests {
         let waits = [FREE_WAIT, FREE_WAIT + SATURATED_WAIT / 2, 100 * SATURATED_WAIT, FREE_WAIT];
         let periods = waits.map(|wait| settled(&mut cadence, 50_000, wait));
         assert_eq!(periods, [Duration::ZERO, LONGEST / 2, LONGEST, Duration::ZERO]);
+    }
+
+    #[test]
+    fn a_busy_sender_gathers_for_a_part_of_the_time_that_slow_answers_take() {
+        let mut cadence = Cadence::new(LONGEST);
+        let mut period_ms = |per_s, trip_ms| {
+            (0..100).for_each(|_| cadence.note_trip(Duration::from_millis(trip_ms)));
+            (settled(&mut cadence, per_s, FREE_WAIT).as_secs_f64() * 1e3).round()
+        };
+        assert_eq!([100, 5_000, 40].map(|trip_ms| period_ms(50_000, trip_ms)), [10.0, 24.0, 0.0]);
+        assert_eq!(period_ms(100, 5_000), 1.0);
+        assert_eq!(cadence.patience(), Duration::ZERO);
     }
 
     #[test]

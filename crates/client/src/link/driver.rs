@@ -106,6 +106,7 @@ struct Running {
     /// The replicas keep it for as long as we do.
     _cargo: Option<Cargo>,
     sent: Option<Submission>,
+    began: Timestamp,
     waited_for_key: bool,
 }
 
@@ -392,8 +393,8 @@ impl Driver {
         };
         match started {
             Ok((tag, sent)) => {
-                let waited_for_key = false;
-                let running = Running { reply, permit, _cargo, sent, waited_for_key };
+                let (began, waited_for_key) = (now(), false);
+                let running = Running { reply, permit, _cargo, sent, began, waited_for_key };
                 self.running.insert(tag, running);
             }
             Err(error) => {
@@ -435,6 +436,9 @@ impl Driver {
         let Some(mut running) = self.running.remove(&tag) else { return };
         let shard = running.permit.as_ref().and_then(|permit| permit.shards().next());
         self.give_back(running.permit.take(), Some(&done), now);
+        if running.sent.is_some() && !running.waited_for_key {
+            self.cadence.note_trip(now.since(running.began));
+        }
         if let Done::Unknown { header } = &done {
             let until = self.clock.offset().to_ours(header.ts()).min(now) + PURSUED_FOR;
             if now < until {
