@@ -5,3 +5,7 @@ messages in each packet, and epochs that wait for the slowest shard. [The last f
 and never ran 60,000 a second properly. Two shards show that a replica needs about 2.8 cores at that rate, and loses 0.7 more to its
 host, so 6 is the smallest size that leaves any room. With those, does 60,000 hold, locally and through a failure? What happens all
 at once? Is a miss the machines' doing or the code's? And does every saved transaction survive a power cut of all 96?
+
+**A second question,** after the first two runs. Each machine's network goes through one thread, and that thread bound both runs. By a
+model, rounds of 24 ms at both ends would halve a replica's packets. Do they halve that thread's work, and what do they add to a call?
+Four shards at 19,000 a second load each replica as sixteen do at 60,000, so they can answer that.
