@@ -46,8 +46,7 @@ const PROCESSORS_FOR_THREADS: usize = 3;
 const MOST_LANES: usize = 4;
 
 /// While the stages run side by side, ticks are this far apart at so many messages a second, and closer
-/// in proportion at fewer, unless processors are short. Each costs a sync, a signature, and a packet for each
-/// client that it answers.
+/// in proportion at fewer. Each costs a sync, a signature, and a packet for each client that it answers.
 const LONGEST_BEAT: Duration = Duration::from_millis(8);
 const LONGEST_BEAT_FROM: f64 = 12_000.0;
 
@@ -348,7 +347,7 @@ impl Server {
         loop {
             let rested = self.rest_until(next_tick, true);
             let fullness = (self.cadence.messages_per_s() / LONGEST_BEAT_FROM).min(1.0);
-            let beat = self.pace.beat(LONGEST_BEAT.mul_f64(fullness).max(self.cadence.period()));
+            let beat = self.pace.beat(LONGEST_BEAT.mul_f64(fullness));
             next_tick = Instant::now() + beat;
             // Before the clock is read, so that no message is judged by a time before it came.
             stages.collect(&mut life.batch, Collection { at: next_tick, beat });

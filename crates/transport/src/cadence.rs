@@ -113,11 +113,7 @@ impl Cadence {
             let pressure = wait().saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT);
             (self.sampled, self.by_wait) = (began, self.longest.mul_f64(pressure.min(1.0)));
         }
-        began + self.period()
-    }
-
-    pub fn period(&self) -> Duration {
-        self.by_wait.max(self.by_trip).min(self.by_rate)
+        began + self.by_wait.max(self.by_trip).min(self.by_rate)
     }
 
     /// How long it is worth delaying a message to save a write, however few there are.
