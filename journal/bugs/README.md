@@ -560,3 +560,4 @@ likely to meet.
 - [742. The last release dropped the secrets for older parts from a keyring](742-parts-secrets-dropped.md)
 - [743. A payment of a stored ruling needed the keyring, and no page said so](743-paying-needs-the-keyring.md)
 - [780. Members' lists of keys could fill a replica's memory](780-lists-of-keys-unbounded.md)
+- [781. No test had a replica ask for history ahead](781-history-ahead-untested.md)

@@ -23,11 +23,12 @@ fn one_that_is_slow_to_copy_does_not_say_that_it_is_ready() {
     world.settle();
 }
 
-/// Writes a page of history in each second, and no record that has to be copied.
+/// Writes a page of history in each second, and no record that has to be copied. The keys differ early, since the history
+/// leaves out what each shares with the last.
 fn write_much_history(world: &mut World, seconds: usize) {
     for _ in 0..10 * seconds {
         let time = world.now().0;
-        let row = |it| (format!("rec/r0/g/{time}-{it:0200}").into(), Write::Put(Value::empty()));
+        let row = |it| (format!("rec/r0/g/{time}-{it:x<200}").into(), Write::Put(Value::empty()));
         let write =
             world.build(AUTHOR, &Draft { writes: (0..450).map(row).collect(), ..Draft::default() });
         world.start_commit(&write);

@@ -164,6 +164,27 @@ fn nor_a_history_that_lacks_an_epoch() {
     });
 }
 
+/// The pages after the first are asked for ahead, and are kept before any seal can vouch for them.
+#[test]
+fn nor_a_page_of_history_that_comes_before_its_turn() {
+    let (mut world, [l, _, copier, ..]) = (with_a_sealed_record(), cast());
+    world.corrupt(l);
+    world.crash(copier);
+    for round in 0..60 {
+        let name = if round < 40 { "early" } else { "later" };
+        let row = |it| (format!("rec/r0/g/{name}-{round}-{it:x<200}"), Write::Put([].into()));
+        write(&mut world, (0..450).map(row));
+        world.run_for(ms(100));
+    }
+    world.run_for(ms(8_000));
+    let was_altered = offer_altered_pages(&mut world, replace_bytes(b"later", b"false"));
+    world.start(copier);
+    world.run_for(ms(10_000));
+    assert!(was_altered.get());
+    assert_eq!(world.count(copier, Event::CaughtUp), 0);
+    world.settle();
+}
+
 /// Two replicas miss what the liar and the other three seal. Then the liar falls silent and one of the
 /// three goes down, and the shard needs those two.
 fn assert_four_go_on(mut world: World, away_ms: u64) {
