@@ -106,6 +106,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [A client that stands still](a-client-that-stands-still.md)
 - [Past the limit](past-the-limit.md): whose queue a client should follow, and when to spill
 - [What feeds an overload](feeding-an-overload.md), and what a returning replica costs
+- [A replica that falls behind under load](the-laggard.md)
 - [Earlier runs across machines](earlier-fleets.md)
 - [Verifying from tables, with arithmetic of our own](curve.md). *Gone,* for [libraries](libraries.md)
 - [A hundred processes on one machine](sharing-one-machine.md)
