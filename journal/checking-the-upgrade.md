@@ -45,7 +45,7 @@ The load found nothing. Three of the four came from asking what a step leaves be
 | bug | what it was |
 |---|---|
 | [740](bugs/740-rulings-after-going-back.md) | A service that an older program had approved was paid again |
-| [741](bugs/741-claims-after-going-back.md) | A hospital must run the step again after going back. The manual now says so, but nothing enforces it |
+| [741](bugs/741-claims-after-going-back.md) | After going back, a hospital could bill two insurers as the primary. It is mended where both have the same id for the patient |
 | [742](bugs/742-parts-secrets-dropped.md) | The last release dropped a secret from the keyring |
 | [743](bugs/743-paying-needs-the-keyring.md) | A break that the changelog did not list |
 

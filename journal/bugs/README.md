@@ -6,8 +6,11 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 
 ## Open bugs
 
-None is known to lose data or to give a wrong answer. [The README](../../README.md#known-issues) repeats those that a user is
-likely to meet.
+None is known to lose data. [The README](../../README.md#known-issues) repeats those that a user is likely to meet.
+
+| wrong answers | bugs |
+|---|---|
+| If an older program bills after a hospital's last `claim upgrade`, two insurers that have different ids for the patient can both pay. | [741](741-claims-after-going-back.md) |
 
 | leaks | bugs |
 |---|---|

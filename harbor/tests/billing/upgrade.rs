@@ -9,6 +9,7 @@ use super::desk::{Desk, file, resource, scan};
 use super::reloading::{exported, load};
 use super::rivals::is_held;
 use crate::common::TestCluster;
+use crate::common::changes::amend;
 use crate::exchange::harbor_plan;
 
 const NOT_UPGRADED: &str = "must first run `ledgerline claim upgrade`";
@@ -98,6 +99,45 @@ async fn claims_that_were_stored_without_notes_are_not_billed_again() {
     new.settle(&other);
     let number = other.rsplit('/').next().unwrap();
     assert!(new.remitted("CLP")[0].starts_with(&format!("CLP*{number}*")));
+}
+
+const TO_FIRST: &str = "claim/r0/W1001/m7/m0/1";
+
+fn typed(claim: &str, account: &str) -> String {
+    format!("claim submit {claim} --reference {account} --line 73721=1850,1,2027-01-04 --as m7")
+}
+
+/// The hospital has run the step, and then gone back to a program that has billed the account `A` with no notes.
+async fn after_going_back() -> Desk {
+    let old = with_second_insurer();
+    let new = raised_with_claims_of(&old).await;
+    assert_eq!(findings(&new, ""), [Value::Null; 0]);
+    old.said(&typed(TO_FIRST, "A"));
+    add_claims_of(&old, new, "m6")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_older_programs_claims_count_without_another_run() {
+    let desk = after_going_back().await;
+    desk.said("claim enrol r0 W1001 --as m1");
+    let to_second = |number| format!("claim/r0/W1001/m7/m1/{number}");
+    desk.refuses(&typed(&to_second(1), "A"), "m0 is billed");
+    amend(&desk.cluster, |terms| terms.level = Level::THIRD).await;
+    desk.refuses(&typed(&to_second(1), "A"), "m0 is billed");
+
+    desk.said(&typed(&to_second(2), "B"));
+    assert!(!is_held(&desk, &to_second(2)));
+    desk.said(&format!("claim void {TO_FIRST} --as m7"));
+    desk.said(&typed(&to_second(1), "A"));
+    assert!(!is_held(&desk, &to_second(1)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 741:")]
+async fn an_older_programs_claims_count_under_another_id_for_the_patient() {
+    let (desk, to_second) = (after_going_back().await, "claim/r0/Z9/m7/m1/1");
+    desk.said(&typed(to_second, "A"));
+    assert!(is_held(&desk, to_second), "bug 741: both insurers would pay as the primary");
 }
 
 /// Each comes from a consortium of its own, so neither was told apart when it came.

@@ -6,10 +6,11 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::SystemTime;
 
 use futures::future::try_join_all;
 use futures::try_join;
-use ledgerline_client::Transaction;
+use ledgerline_client::{Key, Transaction, Value};
 
 use super::account::lists_under;
 use super::ground::items;
@@ -20,7 +21,9 @@ use crate::documents::fhir;
 use crate::documents::shown::Shown;
 use crate::model::error::unnamed;
 use crate::store::notes::Name;
-use crate::{Claim, ClaimId, Dated, Day, Error, Line, Version};
+use crate::store::pass::first_keyed_day;
+use crate::store::source::{first_id, opened_lineage};
+use crate::{Claim, ClaimId, Dated, Day, Error, INSURER, Line, Record, Version, opened};
 
 /// The most claims that an account has in a month. Each new one reads the entries of those before it.
 const CLAIMS_A_MONTH: usize = 256;
@@ -80,6 +83,37 @@ impl Rivals {
     pub async fn fetch(&self, transaction: &Transaction, first: &ClaimId) -> Result<(), Error> {
         let each = self.months.iter().chain(&self.visits).map(|it| lists::count(transaction, *it));
         try_join!(try_join_all(each), self.note_key(transaction, first)).map(drop)
+    }
+
+    /// Lists the rivals that an older program may have billed since the last upgrade, for a claim to the plan of `id`
+    /// whose care begins on this `day`. Only those with the same id for the patient can be found.
+    pub async fn list_unnoted(
+        &self,
+        transaction: &Transaction,
+        id: &ClaimId,
+        day: Day,
+    ) -> Result<(), Error> {
+        let (client, vault) = (transaction.client(), transaction.vault());
+        if day >= first_keyed_day(client.charter().at(client.now()), SystemTime::UNIX_EPOCH) {
+            return Ok(());
+        }
+        for (key, value) in to_other_insurers(transaction, id).await? {
+            let value = opened(vault, &key, value).await?.0;
+            let Some((other, claim)) = ClaimId::from_key(&key).zip(Claim::from_value(&value))
+            else {
+                continue;
+            };
+            let mut shared = Rivals::of(&claim);
+            shared.months.retain(|it| self.months.contains(it));
+            shared.visits.retain(|it| self.visits.contains(it));
+            if !(shared.months.is_empty() && shared.visits.is_empty()) {
+                let lineage = opened_lineage(transaction, &other).await?;
+                let first = first_id(&other, &lineage).revealed(vault).await?;
+                let first = lineage[lineage.len() - 1].with(&first);
+                shared.enter(transaction, &first, claim.place_in_order()).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a `claim` to the plan of `id` if a member has its care in any of these earlier `places`, of which it has
@@ -184,6 +218,32 @@ impl Rivals {
     async fn note_key(&self, transaction: &Transaction, first: &ClaimId) -> Result<(), Error> {
         if self.is_noted { lists::note_key(transaction, first).await } else { Ok(()) }
     }
+}
+
+/// The stored claims that have the hospital and the patient of `id`, and another insurer.
+async fn to_other_insurers(
+    transaction: &Transaction,
+    id: &ClaimId,
+) -> Result<Vec<(Key, Value)>, Error> {
+    let vault = transaction.vault();
+    let scan = async |payer: String| {
+        let like = match (ClaimId { payer, ..id.clone() }).stored(vault).await {
+            Ok(like) => like,
+            Err(error @ Error::Ledger(_)) => return Err(error),
+            // It has made no offer, or none that opens, which must not stop the claims to others.
+            Err(_) => return Ok(Vec::new()),
+        };
+        let scans = like.coverage().aliases(vault).into_iter().map(|it| {
+            transaction
+                .scan_aside(ClaimId { patient: it.patient, ..like.clone() }.prefix(Claim::NAME))
+        });
+        Ok(try_join_all(scans).await?.concat())
+    };
+    let members = transaction.client().charter().terms().members.iter();
+    let others = members.filter(|it| it.role == INSURER && it.name != id.payer);
+    let payers = Vec::from_iter(others.map(|it| it.name.clone()));
+    let rows = try_join_all(payers.into_iter().map(scan)).await?.into_iter().flatten();
+    Ok(rows.map(|it| (it.key, it.value)).collect())
 }
 
 fn first_day(claim: &Claim) -> Option<&String> {

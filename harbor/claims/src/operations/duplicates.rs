@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::secrecy::PrivateKey;
-use ledgerline_client::{Charter, Key, Level, Transaction, Value, Vault, VaultError, limits};
+use ledgerline_client::{Key, Level, Transaction, Value, Vault, VaultError, limits};
 use ledgerline_x12::{Room, share_a_night};
 use sha2::{Digest, Sha256};
 
@@ -22,7 +22,7 @@ use crate::documents::shown::Shown;
 use crate::documents::x12::Sender;
 use crate::model::days::DAY;
 use crate::store::origin::{self, ruled_anew_since};
-use crate::store::pass::{Pass, Visit};
+use crate::store::pass::{Pass, Visit, first_keyed_day, unbilled_at};
 use crate::store::source::{find, lineage, opened_claim, opened_lineage};
 use crate::{
     Cents, Claim, ClaimId, Dated, Day, Error, INSURER, Line, LineRuling, Record, Response, Source,
@@ -197,24 +197,6 @@ fn keyed_since(transaction: &Transaction) -> Option<SystemTime> {
     let client = transaction.client();
     let since = ruled_anew_since(client)?;
     Some(since.max(transaction.vault().remembers_since()))
-}
-
-/// The first day of care whose every ruling has left its keys, if this release's have `since` then. An earlier release
-/// leaves none, and only level 3 stops its programs: until then a member may keep one, or go back to one.
-fn first_keyed_day(charter: &Charter, since: SystemTime) -> Day {
-    let Some(raised) = charter.chain().take_while(|it| it.level() >= Level::THIRD).last() else {
-        return Day::LAST;
-    };
-    let since = since.max(raised.begins().date());
-    match charter.chain().any(|it| it.begins().date() < since) {
-        true => unbilled_at(since),
-        false => Day::FIRST,
-    }
-}
-
-/// The first day whose care cannot have been billed by this time.
-fn unbilled_at(time: SystemTime) -> Day {
-    Day::of(time + DAY).next()
 }
 
 /// What a ruling repeats of other claims, and the keys that it is to leave.

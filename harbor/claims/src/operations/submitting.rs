@@ -162,6 +162,7 @@ impl Submit {
         for earlier in self.after() {
             named = named.max(Box::pin(later::link(transaction, id, &claim, earlier)).await?);
         }
+        Box::pin(rivals.list_unnoted(transaction, first, days.0)).await?;
         Box::pin(rivals.require_none_between(transaction, first, &claim, named + 1..place)).await?;
         claim.has_rival = Box::pin(rivals.find(transaction, first, &claim, place)).await?;
         let first =

@@ -1,6 +1,7 @@
 //! A pass of the [upgrade](crate::upgrade), and how code that relies on one refuses until it has run.
 
 use std::collections::BTreeSet;
+use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 use ledgerline_client::{Charter, Client, IDEMPOTENCY_TABLE, Key, Level, Options, Transaction};
@@ -9,8 +10,8 @@ use parking_lot::Mutex;
 use super::notes::keys_noted_since;
 use super::origin;
 use super::sealed::Renewed;
-use crate::model::days::micros;
-use crate::{Claim, ClaimId, Error, Record, Stage};
+use crate::model::days::{DAY, micros};
+use crate::{Claim, ClaimId, Day, Error, Record, Stage};
 
 /// One walk through a member's claims.
 pub(crate) struct Pass {
@@ -100,4 +101,22 @@ impl Pass {
 /// is not enough.
 fn begins_anew(charter: &Charter) -> u64 {
     micros(keys_noted_since(charter).into_iter().fold(origin::loaded_before(charter), Ord::max))
+}
+
+/// The first day of care whose every claim and ruling has left its keys, if this release's have `since` then. An earlier
+/// release leaves fewer, and only level 3 stops its programs: until then a member may keep one, or go back to one.
+pub(crate) fn first_keyed_day(charter: &Charter, since: SystemTime) -> Day {
+    let Some(raised) = charter.chain().take_while(|it| it.level() >= Level::THIRD).last() else {
+        return Day::LAST;
+    };
+    let since = since.max(raised.begins().date());
+    match charter.chain().any(|it| it.begins().date() < since) {
+        true => unbilled_at(since),
+        false => Day::FIRST,
+    }
+}
+
+/// The first day whose care cannot have been billed by this time.
+pub(crate) fn unbilled_at(time: SystemTime) -> Day {
+    Day::of(time + DAY).next()
 }
