@@ -564,3 +564,4 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [743. A payment of a stored ruling needed the keyring, and no page said so](743-paying-needs-the-keyring.md)
 - [780. Members' lists of keys could fill a replica's memory](780-lists-of-keys-unbounded.md)
 - [781. No test had a replica ask for history ahead](781-history-ahead-untested.md)
+- [795. A refusal told a patient's pseudonym to a token that may not read](795-pseudonyms-in-refusals.md)

@@ -154,6 +154,7 @@ pub async fn commit(
     }
     let ends = commit.scans.iter_mut().flat_map(|scan| &mut scan.through);
     ends.for_each(|through| through.truncate(key_in(through).len()));
+    let sent = Vec::from_iter(commit.writes.iter().map(|write| Key::from(write.key())));
     let written = commit.writes.iter_mut().map(|write| {
         let (Write::Put { key, .. }
         | Write::Create { key, .. }
@@ -181,7 +182,8 @@ pub async fn commit(
             Ok(Json(Saved::new(charter, proof.as_deref(), None)))
         }
         Err(Failure::Ledger(error)) => {
-            Err(Problem::of(error, |key| commit.writes.iter().any(|it| it.key() == key.as_str())))
+            let place = |key: &Key| commit.writes.iter().position(|it| it.key() == key.as_str());
+            Err(Problem::of(error, |key| place(key).map(|at| sent[at].clone())))
         }
         Err(Failure::Changed(key)) => {
             Err(Problem::new(ProblemType::Conflict, "it has changed since it was read").about(&key))

@@ -140,16 +140,21 @@ impl Problem {
         Problem { blame: Blame::at(key).into(), ..self }
     }
 
-    /// A key can be made from what is stored, so a caller that may not read is told only of those that it `has_named`.
-    pub(crate) fn of(error: Error, has_named: impl Fn(&Key) -> bool) -> Problem {
-        let culprit = Explanation::current().and_then(|it| it.culprit(&error));
-        let culprit = culprit.filter(|it| caller_may_read() || it.keys.iter().all(&has_named));
+    /// A stored key can hold a pseudonym, or be made from a record. So a caller that may not read is told only of the
+    /// keys that it has sent, and only `as_sent`.
+    pub(crate) fn of(error: Error, as_sent: impl Fn(&Key) -> Option<Key>) -> Problem {
+        let shown = |key: &Key| if caller_may_read() { Some(key.clone()) } else { as_sent(key) };
+        let culprit = Explanation::current().and_then(|it| it.culprit(&error)).and_then(|it| {
+            let keys = it.keys.iter().map(shown).collect::<Option<Vec<_>>>()?;
+            Some(Culprit { field: it.field, ..Culprit::among(&keys)? })
+        });
+        let mut blame = Blame::new(&error, culprit.as_ref());
+        if let Error::AlreadyExists { key } = &error {
+            blame.key = shown(key).map(|it| it.to_string());
+        }
         let detail =
             culprit.as_ref().map_or_else(|| error.to_string(), |it| format!("{error} ({it})"));
-        let of_type = |kind| Problem {
-            blame: Blame::new(&error, culprit.as_ref()).into(),
-            ..Problem::new(kind, &detail)
-        };
+        let of_type = |kind| Problem { blame: blame.into(), ..Problem::new(kind, &detail) };
         match &error {
             Error::Conflict => of_type(ProblemType::Conflict),
             Error::AlreadyExists { .. } | Error::AlreadySaved { .. } => {
@@ -185,7 +190,7 @@ impl Problem {
 
 impl From<Error> for Problem {
     fn from(error: Error) -> Problem {
-        Problem::of(error, |_| false)
+        Problem::of(error, |_| None)
     }
 }
 
@@ -210,10 +215,10 @@ mod tests {
     #[test]
     fn a_caller_that_may_not_read_is_told_only_of_a_key_that_it_has_named() {
         let (error, key) = (Error::from(Violation::MayNotRead), Key::from("rec/r0/g/secret"));
-        let shows_key = |has_named| {
+        let shows_key = |has_named: bool| {
             let problem = Explanation::default().within(|| {
                 Explanation::note_denial(&error, &key);
-                Problem::of(error.clone(), |_| has_named)
+                Problem::of(error.clone(), |key| has_named.then(|| key.clone()))
             });
             serde_json::to_string(&problem).unwrap().contains("secret")
         };

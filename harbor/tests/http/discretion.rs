@@ -12,9 +12,12 @@ use crate::common::issuer::Issuer;
 use crate::common::{TestCluster, eventually};
 use crate::exchange::harbor_plan;
 
-/// What other callers have stored: a diagnosis, a charge, a payment, a stage and a record.
-const SECRETS: [&str; 7] =
-    ["dropsy", "4321.98", "432198", "3579.13", "357913", "Paid", "sealed letter"];
+/// What other callers have stored: a diagnosis, a charge, a payment, a stage, a record and a pseudonym.
+const SECRETS: [&str; 8] =
+    ["dropsy", "4321.98", "432198", "3579.13", "357913", "Paid", "sealed letter", PSEUDONYM];
+
+/// Stands for the patient's, which differs in each run.
+const PSEUDONYM: &str = "PSEUDONYM";
 
 const PAID: &str = "claim/r0/ada/m7/m0/1";
 
@@ -34,6 +37,15 @@ fn billing(mut claim: Value, dollars: f64) -> Value {
         "sequence": 1, "servicedDate": "2027-01-04", "productOrService": { "coding": coding }, "net": { "value": dollars, "currency": "USD" },
     }]);
     claim
+}
+
+/// Each names the patient by her id.
+fn refused_writes() -> [Value; 3] {
+    [
+        json!({ "op": "delete", "key": PAID }),
+        json!({ "op": "create", "key": PAID, "value": { "text": "" } }),
+        json!({ "op": "create", "key": "coverage/r0/ada/m0", "value": { "text": "" } }),
+    ]
 }
 
 /// Requests that are about the secrets. Those that write are repeats, or are refused.
@@ -73,6 +85,7 @@ fn requests() -> Vec<(String, Option<Value>)> {
     posts.extend(
         ["/harbor/adjudicate", "/harbor/reverse", "/harbor/pay"].map(|it| (it, named.clone())),
     );
+    posts.extend(refused_writes().map(|it| ("/v1/commit", json!({ "writes": [it] }))));
     posts.extend(["/v1/outcome", "/v1/receipt", "/v1/verify"].map(|it| (it, json!({}))));
     for route in ["/fhir/Claim", "/fhir/Claim/$submit"] {
         posts.extend([(route, cancelled.clone()), (route, repeated.clone())]);
@@ -88,7 +101,13 @@ fn requests() -> Vec<(String, Option<Value>)> {
 }
 
 /// The secrets in the answer, or in its parts.
-fn shown(gateway: &Gateway, token: &str, path: &str, body: Option<&Value>) -> Vec<&'static str> {
+fn shown(
+    gateway: &Gateway,
+    token: &str,
+    path: &str,
+    body: Option<&Value>,
+    pseudonym: &str,
+) -> Vec<&'static str> {
     let body = body.map(Value::to_string);
     let mut flags = vec!["--oauth2-bearer", token];
     flags.extend(body.iter().flat_map(|body| ["--json", body]));
@@ -100,6 +119,11 @@ fn shown(gateway: &Gateway, token: &str, path: &str, body: Option<&Value>) -> Ve
     let json: Value = serde_json::from_str(&answer.1).unwrap_or_default();
     let parts = json["parts"].as_str().map_or(Vec::new(), |it| it.parse::<Base64>().unwrap().0);
     let text = format!(" {} {} ", answer.1, String::from_utf8_lossy(&parts));
+    // Making one is that route's job.
+    let text = match path.starts_with("/harbor/reference") {
+        true => text,
+        false => text.replace(pseudonym, &format!(" {PSEUDONYM} ")),
+    };
     // A number may turn up by chance in a time, a digest or a metric.
     let is_apart = |it: char| !it.is_ascii_alphanumeric() && !".+/".contains(it);
     let has = |secret: &&str| {
@@ -153,7 +177,8 @@ fn no_answer_shows_what_is_stored_to_a_token_that_may_not_read() {
         json!({ "op": "create", "key": "once/r0/g/letter", "value": { "text": "sealed letter" } });
     must(insurer, "/v1/commit", json!({ "writes": [letter] }));
 
-    let requests = requests();
+    let reference = hospital.get("/harbor/reference?insurer=m0&patient=ada");
+    let (pseudonym, requests) = (reference["reference"].as_str().unwrap(), requests());
     let stem = |path: &str| path.split('?').next().unwrap().replace("r0.ada.", "r0.a.");
     let asked = BTreeSet::from_iter(requests.iter().map(|(path, _)| stem(path)));
     let routes = SCOPES.iter().flat_map(|it| it.1.split(", "));
@@ -163,7 +188,7 @@ fn no_answer_shows_what_is_stored_to_a_token_that_may_not_read() {
         for scopes in ["bill", "pay", "write", "monitor", "bill pay write monitor"] {
             let token = issuer.token(*member, scopes, &[]);
             for (path, body) in &requests {
-                let shown = shown(gateway, &token, path, body.as_ref());
+                let shown = shown(gateway, &token, path, body.as_ref(), pseudonym);
                 assert!(shown.is_empty(), "{path} shows {shown:?} to {scopes} of {member:?}");
             }
             for key in ["coverage/r0/ada/m0", "coverage/r0/nobody/m0"] {
@@ -175,8 +200,21 @@ fn no_answer_shows_what_is_stored_to_a_token_that_may_not_read() {
             }
         }
     }
+    let token = issuer.token(MemberId(7), "write", &[]);
+    for write in refused_writes() {
+        let body = json!({ "writes": [write] }).to_string();
+        let mut answer = (0, String::new());
+        eventually("the gateway can answer", || {
+            answer = hospital.call("/v1/commit", &["--oauth2-bearer", &token, "--json", &body]);
+            answer.0 < 500
+        });
+        assert_eq!(answer.1.parse::<Value>().unwrap()["key"], write["key"], "{answer:?}");
+    }
     let to_a_reader = requests.iter().flat_map(|(path, body)| {
-        gateways.each_ref().map(|(_, it)| shown(it, &it.token, path, body.as_ref())).concat()
+        gateways
+            .each_ref()
+            .map(|(_, it)| shown(it, &it.token, path, body.as_ref(), pseudonym))
+            .concat()
     });
     assert_eq!(BTreeSet::from_iter(to_a_reader), SECRETS.into());
 }
