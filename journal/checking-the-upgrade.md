@@ -67,7 +67,7 @@ All 51 slow tests ran, two or more at a time, which is not as they ask. Four fai
 | test | why |
 |---|---|
 | `no_document_takes_its_insurer_long_to_read` | Its 837 had no day, which is now refused. It passes with one |
-| `replicas_whose_logs_run_out_of_room_wait_for_it` | The logs never ran out, so it did not reach its expected failure. [That staging depends on timing](bugs/439-exit-on-a-filled-disk.md) |
+| `replicas_whose_logs_run_out_of_room_wait_for_it` | The logs never ran out, so it did not reach its expected failure. [It waited for more logs than need run out](bugs/439-exit-on-a-filled-disk.md) |
 | `a_crowd_that_deserts_the_largest_parts_leaves_no_outcome_of_a_bulk_load_unknown` | Its longest pause was 1.1 s, then 1.6 s, and then 0.8 s with less beside it. The limit is 1 s, so it needs an idle machine to judge |
 | `each_is_saved_in_the_usual_time_at_10_and_30_ms` | One call of 120 still conflicted after 3 s, at 30 ms. In a second run 3 did, at 10 ms. The machine's load was over 100, but the cause was not shown |
 

@@ -26,7 +26,9 @@ next file had to be twice as large. Now each file gets the blocks of a full segm
 back, so two files can be rewritten in turn. The unchanged test then passed in 20 of 20 runs side by side. The cost is up to
 32 MiB more for a log's first segments, until they are pruned. The slow test below no longer ran out in six minutes, since the log
 got a file from the ballast that the test deleted. It now fills a segment first, and keeps the ballast's blocks. Two of three runs
-then showed the bug within two minutes, so that staging still depends on timing.
+then showed the bug within two minutes, and a later one never did. In one more, five logs had run out after two minutes, and the
+sixth had a file to spare, and rewrote two in turn. The test waited for all six. It now waits for three, which leaves too few
+for a lease. It then showed the bug in three runs of three, each within two minutes.
 
 **Open in part.** If the log has used up its segment and the other program has taken the ballast too, the replica answers
 nothing until there is room. It cannot answer without logging the epochs that it closes. The slow test

@@ -235,7 +235,8 @@ async fn replicas_whose_logs_run_out_of_room_wait_for_it() {
     let mut read = Ok(None);
     while_filled(&cluster, async {
         let began = Instant::now();
-        while logged("as soon as there is room") < 6 {
+        // A log that has a file to spare rewrites itself for ever, but three replicas are too few for a lease.
+        while logged("as soon as there is room") < 3 {
             assert!(began.elapsed() < 3 * PATIENCE, "their logs never ran out");
             // As if the other program had been quicker than each start that frees it.
             for folder in cluster.replicas().into_iter().map(|it| cluster.data_dir(it)) {
