@@ -27,6 +27,7 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 | calls that fail or are slow although there is a quorum | bugs |
 |---|---|
 | If a record gets more updates than it can take, reads of it may fail too. Below level 3, a few busy writers are enough. | [590](590-readers-of-a-full-record.md), [166](166-starved-reader.md) |
+| On a starved machine, calls of a Python gather that update one record can end in `Conflict`. | [796](796-gather-conflicts-with-itself.md) |
 | A scan of a range that gets new records all the time may fail. | [680](680-scans-beside-inserts.md) |
 | An overload can leave a few outcomes unknown, and make seals late. | [137](137-unknown-in-an-overload.md), [144](144-seals-behind-a-flood.md), [553](553-late-seals-on-unequal-machines.md) |
 | A few calls can be refused just after an overload, or below level 3 after a slow restart. | [566](566-shed-after-a-surge.md), [520](520-no-reports-below-level-3.md) |
@@ -565,3 +566,4 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [780. Members' lists of keys could fill a replica's memory](780-lists-of-keys-unbounded.md)
 - [781. No test had a replica ask for history ahead](781-history-ahead-untested.md)
 - [795. A refusal told a patient's pseudonym to a token that may not read](795-pseudonyms-in-refusals.md)
+- [796. On a starved machine, a gather's calls can conflict with each other](796-gather-conflicts-with-itself.md)

@@ -3,6 +3,7 @@
 mod batches;
 mod changing;
 mod clocks;
+mod crowds;
 mod errors;
 mod explaining;
 mod following;
