@@ -19,7 +19,7 @@ use super::pace::{Pace, Turn};
 use crate::control::Progress;
 use crate::error::{Error, Outage};
 use crate::link::{Handle, Watcher, watched};
-use crate::time::now;
+use crate::time::{TIMEOUT, now};
 
 /// How often a slow call asks whether its shards are stuck. The answer stands for twice as long.
 const ASK_EVERY: Duration = Duration::from_millis(250);
@@ -189,7 +189,7 @@ impl Caller<'_> {
         match ending {
             Ending::Served => self.lines.note_served(&run.shards),
             Ending::Unreached | Ending::Failed => {
-                line.progress.lock().note_failure(run.began..now())
+                line.progress.lock().note_failure(run.began..now(), TIMEOUT)
             }
             Ending::Shed | Ending::TimedOut => {}
         }

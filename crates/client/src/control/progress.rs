@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use ledgerline_protocol::Timestamp;
 
-use crate::time::TIMEOUT;
-
 /// For how long a line may serve no call, whatever the reason. Those that have its turns may be waiting for one that has none.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(60);
 
@@ -27,10 +25,10 @@ impl Progress {
         *self = Progress { served_at: now, ..Progress::default() };
     }
 
-    /// Notes a `run` of a call that failed for some other reason than a crowd.
-    pub fn note_failure(&mut self, run: Range<Timestamp>) {
+    /// Notes a `run` of a call that failed for some other reason than a crowd. No line is down within one `timeout`.
+    pub fn note_failure(&mut self, run: Range<Timestamp>, timeout: Duration) {
         let first = self.first_failure.get_or_insert(run.start.max(self.served_at)..run.end);
-        if run.start >= first.end && run.end.since(first.start) >= TIMEOUT {
+        if run.start >= first.end && run.end.since(first.start) >= timeout {
             self.down_at = Some(run.end);
         }
     }
@@ -54,13 +52,15 @@ impl Progress {
 mod tests {
     use super::*;
 
+    const TIMEOUT: Duration = Duration::from_secs(5);
+
     fn at(seconds: u64) -> Timestamp {
         Timestamp(1 << 40) + Duration::from_secs(seconds)
     }
 
     fn after_failures(runs: &[[u64; 2]]) -> Progress {
         let mut progress = Progress::default();
-        runs.iter().for_each(|[start, end]| progress.note_failure(at(*start)..at(*end)));
+        runs.iter().for_each(|[start, end]| progress.note_failure(at(*start)..at(*end), TIMEOUT));
         progress
     }
 
@@ -77,7 +77,7 @@ mod tests {
         let mut progress = after_failures(&[[0, 4], [4, 8]]);
         assert!(!progress.is_down_for(at(9)));
         progress.note_served(at(10));
-        progress.note_failure(at(8)..at(12));
+        progress.note_failure(at(8)..at(12), TIMEOUT);
         assert!(!progress.is_down_for(at(0)));
     }
 

@@ -82,7 +82,7 @@ async fn a_call_goes_back_to_the_main_line_once_its_shard_is_no_longer_stuck() {
 fn bring_down(line: &Line) {
     for rounds_ago in [1, 0] {
         let end = now() - TIMEOUT * rounds_ago;
-        line.progress.lock().note_failure(end - TIMEOUT + PAUSE..end);
+        line.progress.lock().note_failure(end - TIMEOUT + PAUSE..end, TIMEOUT);
     }
 }
 
