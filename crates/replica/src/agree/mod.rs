@@ -13,12 +13,12 @@ mod telling;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
 use ledgerline_protocol::{Reason, Round, Stamp, Timestamp};
 
 use crate::context::Context;
 use crate::io::Event;
-use crate::safety::rounds::FIRST_LED_ROUND;
+use crate::safety::rounds::{Claim, FIRST_LED_ROUND};
 use crate::table::{Entry, Handle, Stage, Table};
 pub(crate) use telling::SHOW_WORK_BYTES;
 
@@ -61,11 +61,20 @@ fn wait_for(cx: &Context, stamp: Stamp, round: Round) -> Duration {
     if leads(cx, stamp, round) { wait.mul_f64(LEADERS_WAIT) } else { wait }
 }
 
+/// Whether we have voted in round 2, and two have acked round 1 instead. Its certificate then takes all the other four,
+/// of whom one may lie, so it is not worth a whole wait.
+fn is_split_in_round_2(entry: &Entry) -> bool {
+    entry.talk.said() == Some(Claim::Vote(2)) && entry.talk.acks.in_round(1) >= VOUCH
+}
+
 /// When to give up the round after the entry's certificate, and why.
 fn gives_up_at(cx: &Context, entry: &Entry) -> Option<(Timestamp, Option<Reason>)> {
     match entry.rounds().after_cert() {
         round if entry.rounds().next() > round => None,
         0 => first_round::ends_at(cx, entry),
+        2 if is_split_in_round_2(entry) => {
+            Some((entry.talk.certified_at + cx.wait().min(cx.wait_if_split()), None))
+        }
         round => {
             // A peer that has the certificate of round 0 can no longer vote no, so the last such vote is on its way.
             let shown_at = entry.talk.shown_at.filter(|_| round == 1);

@@ -61,6 +61,10 @@ impl Words {
         self.later.count_ones() as usize
     }
 
+    pub fn in_round(&self, round: Round) -> usize {
+        self.all().count(|word| word.round == round)
+    }
+
     /// How many are not of this `round`.
     pub fn outside(&self, round: Option<Round>) -> usize {
         match round {

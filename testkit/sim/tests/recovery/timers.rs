@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 use ledgerline_replica::Event;
 use ledgerline_sim::{Hardware, Setup, Weather, World, ms, raw};
 
-use crate::rounds::divide;
+use crate::rounds::{divide, split};
 use crate::script::*;
 
 /// L votes no at once. The `prompt` replicas get the part at `ts`, and D so long after. It must commit.
@@ -110,6 +110,28 @@ fn two_no_votes_end_round_0_after_one_wait() {
     world.prepare(&submission, [c, d]);
     world.lift(hush);
     assert!(world.run_within(ms(100), |world| are_settled(world, &[r, a, b])));
+    world.settle();
+}
+
+/// Bug 810. R, A and B have voted in round 2 when C and D ack round 1, so only the liar could complete either round.
+#[test]
+fn two_acks_of_round_1_end_round_2_well_within_a_wait() {
+    let (mut world, [l, r, a, b, c, d]) = (World::new(Setup::default()), cast());
+    let (header, hush) = split(&mut world, &[r, a]);
+    let have_voted = |world: &World, voters: &[ReplicaId], round| {
+        voters.iter().all(|it| world.votes_of(*it, &header).contains(&round))
+    };
+    world.run_until(|world| have_voted(world, &[b], 1));
+    world.show_votes(l, &header, 0, [b]);
+    world.run_until(|world| have_voted(world, &[r, a, b], 2));
+    let round_trip = ms(100);
+    world.set_weather(Weather { latency: round_trip / 2, ..Weather::default() });
+    world.run_for(ms(2_000));
+
+    world.lift(hush);
+    world.show_votes(l, &header, 1, [r, a, b, c, d]);
+    assert!(world.run_within(4 * round_trip, |world| have_voted(world, &[r, a, b], 3)));
+    assert_eq!([c, d].map(|it| world.acks_of(it, &header)), [[1]; 2]);
     world.settle();
 }
 
