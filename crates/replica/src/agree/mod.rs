@@ -61,10 +61,13 @@ fn wait_for(cx: &Context, stamp: Stamp, round: Round) -> Duration {
     if leads(cx, stamp, round) { wait.mul_f64(LEADERS_WAIT) } else { wait }
 }
 
-/// Whether we have voted in round 2, and two have acked round 1 instead. Its certificate then takes all the other four,
-/// of whom one may lie, so it is not worth a whole wait.
+/// Whether we have voted in round 2, and two have acked round 1 instead, and a peer has tired of waiting. The certificate
+/// would take all the other four, of whom one may lie, so it is not worth a whole wait of our own.
 fn is_split_in_round_2(entry: &Entry) -> bool {
-    entry.talk.said() == Some(Claim::Vote(2)) && entry.talk.acks.in_round(1) >= VOUCH
+    let talk = &entry.talk;
+    talk.said() == Some(Claim::Vote(2))
+        && talk.acks.in_round(1) >= VOUCH
+        && talk.votes.in_round(3) > 0
 }
 
 /// When to give up the round after the entry's certificate, and why.

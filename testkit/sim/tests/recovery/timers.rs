@@ -115,7 +115,7 @@ fn two_no_votes_end_round_0_after_one_wait() {
 
 /// Bug 810. R, A and B have voted in round 2 when C and D ack round 1, so only the liar could complete either round.
 #[test]
-fn two_acks_of_round_1_end_round_2_well_within_a_wait() {
+fn two_acks_of_round_1_and_a_vote_of_round_3_end_round_2_well_within_a_wait() {
     let (mut world, [l, r, a, b, c, d]) = (World::new(Setup::default()), cast());
     let (header, hush) = split(&mut world, &[r, a]);
     let have_voted = |world: &World, voters: &[ReplicaId], round| {
@@ -130,6 +130,7 @@ fn two_acks_of_round_1_end_round_2_well_within_a_wait() {
 
     world.lift(hush);
     world.show_votes(l, &header, 1, [r, a, b, c, d]);
+    world.speak(l, [r, a, b], [Statement::Vote { stamp: header.stamp(), round: 3 }]);
     assert!(world.run_within(4 * round_trip, |world| have_voted(world, &[r, a, b], 3)));
     assert_eq!([c, d].map(|it| world.acks_of(it, &header)), [[1]; 2]);
     world.settle();
