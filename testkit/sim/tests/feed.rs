@@ -133,7 +133,7 @@ fn pages_are_the_same_whatever_others_were_sent() {
 }
 
 #[test]
-fn large_values_end_a_page_early() {
+fn large_values_end_a_page_of_changes_early() {
     let mut world = world();
     send(&mut world, "m1", 0..5, &vec![7; limits::VALUE_BYTES]);
     let through = seal(&mut world);
