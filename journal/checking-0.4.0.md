@@ -76,3 +76,11 @@ a conflict. The gateway counts that as the key that was sent. `already-exists` d
 
 Nothing here ran near a shard's capacity, on PostgreSQL under faults, past the retention period, or through the Rust library directly. Grants were
 widened, and never narrowed. No witness of a revival lied. Upgrades have a check of their own.
+
+## The planted bugs
+
+The whole table ran on b72daddb and caught 531 of 537, and none of the six misses showed a fault in the product. Three rows were stale: two no longer
+compiled, and one ran another test of the same name. Two bugs were hidden from their tests and now name others that catch them unchanged: shunning a
+silent peer hides delays that do not count, and large values go to the readers, which have a bill of their own (that cause was found only by reading).
+The sixth showed that the test of bug 552 got the outcome from peers and never reached the mend, so it now withholds that outcome; all six were then
+caught, but the other 531 were not run again.

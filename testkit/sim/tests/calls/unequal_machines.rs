@@ -97,10 +97,13 @@ fn a_part_that_is_fetched_after_its_epoch_has_closed_is_finished_at_once() {
     world.run_for(ms(3_000));
     world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
     let parts = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Part { .. })));
+    // A peer that is asked for the part sends the outcome too, and two of those would leave nothing to finish.
+    let outcomes = world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Outcome { .. })));
     let writes = [0, 1].map(|shard| (format!("rec/r{shard}/g/x").into(), Write::Put("new".into())));
     let write = world.build(MemberId(6), &Draft { writes: writes.into(), ..Draft::default() });
     assert!(matches!(world.commit(&write), Done::Committed { .. }));
     world.run_for(ms(4_000));
+    world.lift(outcomes);
     world.lift(parts);
     world.run_until(|world| world.health(slow).undecided == 1);
     world.run_for(ms(2_500));
