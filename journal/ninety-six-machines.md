@@ -9,3 +9,6 @@ at once? Is a miss the machines' doing or the code's? And does every saved trans
 **A second question,** after the first two runs. Each machine's network goes through one thread, and that thread bound both runs. By a
 model, rounds of 24 ms at both ends would halve a replica's packets. Do they halve that thread's work, and what do they add to a call?
 Four shards at 19,000 a second load each replica as sixteen do at 60,000, so they can answer that.
+
+**A third question,** after the last fleet. Two shards missed 20,800 because a slow replica stayed behind, and missed *all at once* because
+a host of members stood still. Both causes have had a mend. Do those two rates hold now, on the same build as the fleet?
