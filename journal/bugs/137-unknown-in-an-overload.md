@@ -73,3 +73,5 @@ What to try is to offer the part after an unstretched grace where exactly one mo
 Thirty seeds were too few to be sure of showing this: after one shift of the simulator's dice, none did. So the expected failure is now `nor_does_one_whose_replicas_slow_down_tenfold`, in which a part takes
 40 ms in the slow seconds, and not 10. Three of its first four seeds fail, with 1, 2 and 5 unknown. At 20 ms none of four did, nor of eight in which the fourth replica loses a quarter of the parts or more.
 `an_overload_that_stretches_the_replicas_waits_leaves_nothing_unknown` is unchanged. Its two seeds pass, but the bug can strike them too.
+
+**On [96 machines](../ninety-six-machines.md#the-last-fleet)** an overload left 472 of 7.2 million unknown, and 19,157 when each shard also lost a replica.

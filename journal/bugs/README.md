@@ -29,7 +29,7 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 | If a record gets more updates than it can take, reads of it may fail too. Below level 3, a few busy writers are enough. | [590](590-readers-of-a-full-record.md), [166](166-starved-reader.md) |
 | On a starved machine, calls of a Python gather that update one record can end in `Conflict`. | [796](796-gather-conflicts-with-itself.md) |
 | A scan of a range that gets new records all the time may fail. | [680](680-scans-beside-inserts.md) |
-| An overload can leave a few outcomes unknown, and make seals late. | [137](137-unknown-in-an-overload.md), [144](144-seals-behind-a-flood.md), [553](553-late-seals-on-unequal-machines.md) |
+| An overload can leave some outcomes unknown, and make seals late. | [137](137-unknown-in-an-overload.md), [144](144-seals-behind-a-flood.md), [553](553-late-seals-on-unequal-machines.md) |
 | A few calls can be refused just after an overload, or below level 3 after a slow restart. | [566](566-shed-after-a-surge.md), [520](520-no-reports-below-level-3.md) |
 | At 20 Mbit/s, small calls fail behind a large one, a scan of 2 MB can fail, and `submit` cannot save 1 MB. | [169](169-narrow-uplink.md), [170](170-narrow-downlink.md) |
 | Debits of many prepaid accounts are not batched, and under an older charter an overdraft splits a batch. | [167](167-debits-go-alone.md), [230](230-denied-calls-cut-a-batch.md) |
