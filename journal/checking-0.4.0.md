@@ -48,10 +48,33 @@ The machine was shared, at a load of 60 to 260 on 32 cores. The runs had six of 
 | With 720 and 721 mended | 7 | 88,423 | One denial with no key, of bug 722 | 2, which had two cores each |
 | With 722 too | 6 | 85,057 | 0 | 1, beside a build |
 | With the last changes to priority and to listings | 9 | 104,924 | 0 | 7 |
+| c4565779, by another checker | 5 | 56,424 | 0 | 4 |
+| The same: three of those four again, with four cores each | 3 | 45,215 | 0 | 3 |
 
-**So the promises of time are not shown for the last build.** Its late and unknown calls came in all runs at once, while the load was 130 to 260 and the
-clients' own processes were starved. As a control, that build and the first ran side by side for a minute. Their replicas took the same processor time,
-80% of a core against 78%. Both broke the promises of time, 18 and 16 times. That points to the machine, but it takes a quiet one to settle it.
+**So the promises of time are not shown for this release.** In the fourth row the late and unknown calls came in all runs at once, while the load was
+130 to 260. As a control, that build and the first ran side by side for a minute. Their replicas took the same processor time, 80% of a core against 78%,
+and they broke the promises 18 and 16 times.
+
+The machine was not quiet for c4565779 either. The load was 54 to 200, and the host withheld up to 45% of the processors' time. The check's script also
+put three runs at a time on the same six cores by mistake, and other work used those too. Three runs were therefore repeated, once, each on its own cores.
+
+| run | misses of time | repeated | |
+|---|---|---|---|
+| liars | 921 | 12 | The clients' own timers were up to 4.1 s late, and then 2.7 s |
+| distance | 675 | 6 | Both times, the check also found too little done to count as whole evidence |
+| disks | 434 | 13 | |
+| raiders | 1 | | One call on its own keys was shed |
+| honest | 0 | | |
+
+One call can count as more than one miss. At first, the first three each twice took 29 to 54 s to serve and seal again after a fault, and none missed that
+limit when repeated. Of the 31 misses that remained, 17 were calls that ended as unavailable, and the rest were late or unknown. All that points to
+the machine, but it takes a quiet one to settle it. The 113 checks of the mends held, and the loss of six rolled-back disks was still reported.
+
+**The sixth run, split, could not be judged.** After the last cut of power all six replicas of the new shard found their stores damaged, and the shard did
+not serve again. The check had moved their folders to other disks 80 s before, with `mv` and no `sync`, on a machine that keeps unwritten pages for ten
+minutes. Two shorter runs with one seed, which are not counted above, then differed only in a `sync` after that move. Without it, all 12 moved stores
+were corrupt after the cut. With it none was, the audit agreed, and 8,077 calls had no wrong answer and no miss of time. So the fault was the check's.
+The whole run was then made once with that `sync`, on eight cores. It is not counted above either, and it passed: 14,376 calls, 11 faults and no miss of time.
 
 The check was itself wrong four times, and each was traced before it was changed. It took an amendment's printed second for its exact time. It forgot
 the keys of a call's earlier attempts, and a counter whose read had failed. And it expected an amendment to pass whose notice had run out during a fault.

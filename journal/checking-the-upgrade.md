@@ -21,6 +21,10 @@ wiped, old or damaged. Until the raise, each step of a backup and its restore wa
 |---|---|---|---|---|
 | Before the fixes | `forge`, `equivocate` | 13,652 | 0 | 1.3 s |
 | After them | `stale`, `abort` | 14,761 | 0 | 2.1 s |
+| c4565779, by another checker, on eight cores | `forge`, `equivocate` | 13,713 | 0 | 1.1 s |
+
+The last of those missed no promise of time, at a load of 54 to 180 on 32 cores. A run on be4fec41, on the busy machine, gave
+no wrong answer, but 7 calls with a quorum ended as unknown and 23 others failed. That was not traced.
 
 The record was checked for lost and aborted writes, strict serializability, balances, feeds, claims, deductibles and the
 mirror, after a last power cut. After the raise an old client exited with 6 and an old replica with 78, and an old `backup`
@@ -36,7 +40,7 @@ Each release founded and amended a consortium, billed, and kept proofs, receipts
 two also rotated keyrings, held one patient and erased another. This release then followed the guide to level 3, with one
 replica restored from an old backup. Records, documents, a backup's export and the mirror's rows were as the old programs
 had shown them. Proofs verified, the hold and the erasure stood, and an idempotency key was remembered. Mirrors were only
-tried in SQLite.
+tried in SQLite. On c4565779 the three releases' data passed again, in 141, 132 and 129 checks.
 
 ## What it found
 
@@ -70,6 +74,13 @@ All 51 slow tests ran, two or more at a time, which is not as they ask. Four fai
 | `replicas_whose_logs_run_out_of_room_wait_for_it` | The logs never ran out, so it did not reach its expected failure. [It waited for more logs than need run out](bugs/439-exit-on-a-filled-disk.md) |
 | `a_crowd_that_deserts_the_largest_parts_leaves_no_outcome_of_a_bulk_load_unknown` | Its longest pause was 1.1 s, then 1.6 s, and then 0.8 s with less beside it. The limit is 1 s, so it needs an idle machine to judge |
 | `each_is_saved_in_the_usual_time_at_10_and_30_ms` | One call of 120 still conflicted after 3 s, at 30 ms. In a second run 3 did, at 10 ms. The machine's load was over 100, but the cause was not shown |
+
+The last two ran once more against the programs of c4565779, each on eight cores that other work also used. The tests
+themselves were built at 4d2d8ea9, which has the same client. The bulk load **passed**, with a longest pause of 0.52 s, at a
+load of 79 to 90. `each_is_saved_in_the_usual_time_at_10_and_30_ms` **failed again**. At 10 ms, 3 of level 3's 60 calls still
+conflicted after 3 s: a scan, an update, and a read with an update. At 30 ms all 60 were saved. Level 2, the control, lost all
+36. The load rose from 58 to 180 during the part that failed, and around then the host withheld a quarter of the processors' time. So
+priority helps, but that it saves every such call in the usual time is not shown, and nor is the cause.
 
 All 23 rows of the matrix held, on 2 shards at 500 a second, and not on the 16 at 5,000 that `make matrix` uses. The edits of
 all 536 planted bugs apply to the source, but none was compiled or run.
