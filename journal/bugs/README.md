@@ -568,3 +568,4 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [795. A refusal told a patient's pseudonym to a token that may not read](795-pseudonyms-in-refusals.md)
 - [796. On a starved machine, a gather's calls can conflict with each other](796-gather-conflicts-with-itself.md)
 - [810. A round that only the liar could complete was given a whole wait](810-split-second-round.md)
+- [815. A power cut damaged folders that had just been moved](815-moved-folders.md)

@@ -95,6 +95,7 @@ impl Disk {
     pub fn lock(data_dir: &Path, owner: Owner) -> Result<Disk, ServerError> {
         let folder = DataFolder::lock(data_dir, owner)?;
         RocksStore::release_ballast(folder.store());
+        folder.sync_arrivals();
         Ok(Disk(folder))
     }
 

@@ -152,6 +152,13 @@ impl DataFolder {
         Ok(folder)
     }
 
+    /// A folder that has just been moved here may be only in memory, and a replica must not build on that.
+    pub fn sync_arrivals(&self) {
+        for folder in [&self.log(), &self.store(), &self.path] {
+            directory::sync_arrivals(folder);
+        }
+    }
+
     /// Writes down whose the folder is.
     pub fn claim(&mut self, owner: Owner) -> Result<(), FolderError> {
         // Its name is all that counts of one, even if it cannot be opened.
