@@ -101,6 +101,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Late messages must not cause more messages](late-messages.md)
 - [Where the fleet's time goes](the-fleets-time.md): the phases of a call, and each machine's time, beside the limit
 - [Ninety-six machines](ninety-six-machines.md): 60,000 a second, a failure and a power cut, and what the machines and the code each cost
+- [This release on one machine](this-release-on-one-machine.md): each setting, beside the last release
 - [Queueing over quota](queueing.md), which eases a collapse but does not end it
 - [Reports and one window](reports-and-one-window.md), in place of the client's estimates of a queue
 - [One rule for a crowd of calls](one-rule-for-a-crowd.md)
