@@ -75,6 +75,10 @@ not serve again. The check had moved their folders to other disks 80 s before, w
 minutes. Two shorter runs with one seed, which are not counted above, then differed only in a `sync` after that move. Without it, all 12 moved stores
 were corrupt after the cut. With it none was, the audit agreed, and 8,077 calls had no wrong answer and no miss of time. So the fault was the check's.
 The whole run was then made once with that `sync`, on eight cores. It is not counted above either, and it passed: 14,376 calls, 11 faults and no miss of time.
+We then took that for [bug 815](bugs/815-moved-folders.md), and with its fix the run passes with no `sync`.
+
+**On an idle machine, with that fix,** we ran the three parts that had missed promises of time once more, on eight cores each. None had a miss of time, or a wrong answer, in 50,165 calls and 49 faults. The part
+on liars was still marked as failed, because one of the check's own billing programs was found to have exited, with status 0.
 
 The check was itself wrong four times, and each was traced before it was changed. It took an amendment's printed second for its exact time. It forgot
 the keys of a call's earlier attempts, and a counter whose read had failed. And it expected an amendment to pass whose notice had run out during a fault.

@@ -116,3 +116,20 @@ The voter, which bound the last release, took 0.6 of a core on the busiest repli
 
 **The third question.** Two shards missed 20,800 because a slow replica stayed behind, and missed *all at once* because
 a host of members stood still. Both causes have had a mend. Do those two rates hold now, on the same build as the fleet?
+
+They do not. Replicas had 12 VMs of 8 cores, and members 28 of 3. Each run took 120 s.
+
+| setting | offered | saved | p50, ms | p99, ms | unknown | audit |
+|---|---|---|---|---|---|---|
+| local | 10,400 | 99.999% | 61 | 153 | 0 | clean, and it **holds** |
+| local | 20,800 | 81.1% | 313 | | 0 | spoilt |
+| the same again | 20,800 | 82.6% | 200 | | 16 | clean |
+| all at once | 10,400 | 99.37% | 225 | 1,528 | 1 | spoilt |
+| the same again | 10,400 | 91.2% | 338 | | 14 | clean |
+
+**Two audits reported lost writes,** 189,596 and 401,863 of them. Our script had emptied the replicas for the next run at a fixed time, when 3 and 12 of the hosts were still reading back. We ran both
+again with the same seeds, and waited for every host. Those audits were clean.
+
+**20,800 is worse than [the 96% before](two-shards-with-the-core.md),** when the liar was mostly absent and the VMs were others. In the second run the rate was kept for 70 s. In each run one honest replica
+fell 40 s or more behind, although it lost under 2 of its 8 cores. So quicker catching up has not cured that at twice a shard's share. We did not trace why the rate then fell to a third at times.
+In the worse run *all at once*, one replica lost 4 cores. In both, the replicas that returned were over 70 s behind at their worst.

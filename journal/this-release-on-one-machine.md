@@ -4,7 +4,7 @@ This compares a18ef16d (*new*) with the last release, a272ed92 (*old*). They ran
 `bench --seconds 20 --hostile-percent 6`, on 16 shards beside `mixed` liars unless a row says otherwise. The old build has the easier test: its liar is mostly absent, and its hostile members lack one attack.
 Every audit was clean. Times are in ms, *worst s* is the worst second's p99, and *never* means that over 1% were not saved.
 
-**One shard holds 12,000 a second, where the old build saved 83 to 87%.** Sixteen shards hold the same 7,000 as before, with a p99 that is 40 ms lower, and take no less processor time or disk.
+**One shard holds 12,000 a second, where the old build saved 83 to 87%.** Sixteen shards hold the same 7,000 as before, with a p99 that is 40 ms lower in two runs and 110 higher in a third, and take no less processor time or disk.
 With 96 replicas on 32 cores, each has one thread, and [the cost is in messages](the-wires-account.md).
 
 **One shard at 16,000 is worse than [we last measured](two-shards-with-the-core.md#on-one-machine),** at 95% saved where it was 99.99%. Since then the liar has begun to
@@ -54,3 +54,25 @@ In the first turn, the old build waited 20% of its time for the VM's host, and t
 |7,000 idempotency keys|new|.71203|1368|never|never|5.1|2|5883|198|3.94|41.8|.0042|
 |1 shard 16,000|new|.74629|668|never|never|5.0|2|2315|56|4.03|37.1|.0095|
 |9,000|new|.99991|163|832|1668|4.1|0|3241|111|2.43|37.2|.0034|
+
+Three rows were then run once more with that seed, on another VM and with the new build only. The wait is in seconds, for a turn of about 105 s.
+
+|row|vcpu_wait_s|saved|p50|p99|worst s|seal s|holds|cpu us|voter us|reads|KB|batched|
+|-|-|-|-|-|-|-|-|-|-|-|-|-|
+|silent, lose-each 5,500|12.6|.99966|59|353|895|4.0|no|4499|172|2.21|38.5|.0004|
+|7,000|10.6|.99988|121|329|477|4.1|no|4188|146|2.36|37.4|.0018|
+|1 shard 12,000|2.7|.99999|66|144|180|4.1|yes|2031|36|2.53|35.4|.0014|
+
+## Rivals
+
+These are `scripts/rivals.py steps 30 --rate 20 --seconds 40` and `pairs 30 --rate 36 --seconds 40`, side by side on 16 cores each, before and after [the bounds on
+priority](bounding-priority.md). A cell has the calls saved, and then the p50 and p99. All were saved, so the earlier losses needed a starved machine.
+
+|build|seed|vcpu_wait_s|steps: reads|steps: writes|pairs|
+|-|-|-|-|-|-|
+|499a211d|1|1.3|871/871; 611, 1379|3988/3988; 99, 665|1445/1445; 230, 1154|
+|499a211d|2|0.1|801/801; 651, 1335|3949/3949; 98, 628|1422/1422; 199, 1033|
+|499a211d|3|0.2|786/786; 618, 1507|4022/4022; 98, 643|1463/1463; 226, 1324|
+|a18ef16d|1|12.6|871/871; 627, 1383|3988/3988; 103, 678|1445/1445; 205, 1322|
+|a18ef16d|2|10.6|801/801; 620, 1374|3949/3949; 102, 642|1422/1422; 214, 1126|
+|a18ef16d|3|2.7|786/786; 629, 1412|4022/4022; 105, 678|1463/1463; 231, 1351|

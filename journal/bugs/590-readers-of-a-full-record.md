@@ -17,4 +17,4 @@ A snapshot reads such a record without conflict.
 `records_whose_updates_keep_them_mostly_busy_can_be_read_together` passes.
 
 The slow test `each_is_saved_in_the_usual_time_at_10_and_30_ms` failed in four runs on a machine that was short of processors. In the last, 3 of 60 calls
-conflicted. A starved record takes fewer updates, so we suspect this bug, but have not shown it.
+conflicted. A starved record takes fewer updates, so we suspect this bug, but have not shown it. On eight idle cores all 120 calls at level 3 were saved.
