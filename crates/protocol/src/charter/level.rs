@@ -39,6 +39,9 @@ impl Level {
     /// What it adds is listed in `docs/operate/rolling-upgrades.md`.
     pub const THIRD: Level = Level(3);
 
+    /// What it adds is listed there too.
+    pub const FOURTH: Level = Level(4);
+
     /// Stands for the next level in tests, and is in no release's [`Levels::BUILT`]. It cuts the history
     /// into other slices, which changes the stored rows, the pages that peers compare, and the signed reports.
     #[doc(hidden)]
@@ -72,7 +75,7 @@ pub struct Levels {
 
 impl Levels {
     /// Those of this build.
-    pub const BUILT: Levels = Levels { oldest: Level::FIRST, newest: Level::THIRD };
+    pub const BUILT: Levels = Levels { oldest: Level::FIRST, newest: Level::FOURTH };
 
     /// Those of this build while a test has it play the next one.
     #[doc(hidden)]

@@ -203,7 +203,7 @@ fn the_runbook_works() {
     }
     let (page, trial) = ("docs/operate/rolling-upgrades.md", Level::TRIAL.0);
     let renumber =
-        |text: String, words| text.replace(&format!("{words} 4"), &format!("{words} {trial}"));
+        |text: String, words| text.replace(&format!("{words} 5"), &format!("{words} {trial}"));
     let text = ["level", "levels 1 to", "raise"].into_iter().fold(read_document(page), renumber);
     check_text(page, &text, folder.path(), &[]);
 }
