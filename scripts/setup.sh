@@ -65,6 +65,7 @@ for program in curl npm openssl sqlite3; do
 done
 ! $testing || has xz || set -- "$@" xz-utils
 ! $testing || has_postgresql || set -- "$@" postgresql
+! $testing || has /usr/sbin/pgbouncer || set -- "$@" pgbouncer
 ! $testing || has "${CHROMIUM:-chromium}" || set -- "$@" chromium fonts-liberation
 ! $packing || has jq || set -- "$@" jq
 ! $packing || has dpkg-shlibdeps || set -- "$@" dpkg-dev

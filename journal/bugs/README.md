@@ -569,3 +569,9 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [796. On a starved machine, a gather's calls can conflict with each other](796-gather-conflicts-with-itself.md)
 - [810. A round that only the liar could complete was given a whole wait](810-split-second-round.md)
 - [815. A power cut damaged folders that had just been moved](815-moved-folders.md)
+- [978. Behind a pooler, mirrors wrote rows into each other's tables](978-mirrors-behind-a-pooler.md)
+- [979. A mirror's step could be too long ever to finish](979-mirror-steps-without-a-bound.md)
+- [980. One long word stopped a mirror whose user had added an index](980-index-refuses-a-record.md)
+- [981. A new field during a long report blocked every reader of a mirror](981-new-column-blocks-readers.md)
+- [982. In SQLite, a mirror's times compared wrongly with a year](982-times-in-sqlite.md)
+- [983. A mirror could not start if a type had its table's name](983-name-of-a-type.md)

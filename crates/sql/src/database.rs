@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use serde_json::Value;
@@ -18,6 +18,18 @@ use crate::postgres::{Postgres, within};
 /// How long one side waits for the other, so that a connection that has died silently holds up neither. It is
 /// longer than a snapshot lasts, and so than any step.
 const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A change to a table's columns holds up all its readers while it waits for a lock. So it waits only this long, and
+/// then lets them pass.
+const ALTERS_WITHIN: Duration = Duration::from_millis(100);
+const ALTERS_EVERY: Duration = Duration::from_secs(1);
+const LOCK_NOT_AVAILABLE: &str = "55P03";
+
+/// PostgreSQL's classes of errors that a row's values cause: bad data, a broken constraint, and a limit passed.
+const REFUSALS: [&str; 3] = ["22", "23", "54"];
+
+/// PostgreSQL's type for times. SQLite would take it for that of a number, and compare a year with its cells as one.
+const TIME: &str = "TIMESTAMPTZ";
 
 /// Of PostgreSQL's advisory locks, ours. Any number would do that no other program uses.
 const LOCK: i64 = i64::from_be_bytes(*b"ledgerln");
@@ -64,8 +76,8 @@ fn has_a_slip(rest: &str) -> bool {
 impl Database {
     /// Whether an error in opening it says that it is down or busy, and not that it is the wrong one.
     pub fn is_away(&self, error: &Error) -> bool {
+        let code = code_of(error);
         let Error::Database(error) = error else { return false };
-        let code = error.as_database_error().and_then(|it| it.code()).unwrap_or_default();
         match self {
             Database::Postgres(_) => crate::postgres::is_away(error),
             Database::Sqlite(_) => code.parse().is_ok_and(|code: i32| code & 0xff == SQLITE_BUSY),
@@ -110,15 +122,19 @@ pub(crate) enum ColumnType {
 }
 
 /// Dropping it rolls back whatever it has not committed.
+///
+/// It leaves nothing in PostgreSQL's session from one transaction to the next, since a pooler may give that to another
+/// client: no setting, and no prepared statement.
 pub struct Connection {
     driver: Driver,
+    is_in_transaction: bool,
     /// The names that get the [`PREFIX`] in every statement.
     pub renamed: Vec<String>,
 }
 
 impl From<Driver> for Connection {
     fn from(driver: Driver) -> Connection {
-        Connection { driver, renamed: Vec::new() }
+        Connection { driver, is_in_transaction: false, renamed: Vec::new() }
     }
 }
 
@@ -165,13 +181,6 @@ impl Connection {
             Database::Postgres(server) => {
                 let mut connection =
                     Connection::from(Driver::Postgres(in_time(server.connect()).await?));
-                // The server does not notice that a client has left while it waits for a lock.
-                let patience = PATIENCE.as_millis();
-                let settings = format!(
-                    "SET client_min_messages = warning; SET lock_timeout = {patience};
-                     SET idle_in_transaction_session_timeout = {patience}"
-                );
-                connection.run(&settings).await?;
                 match connection.text("SHOW server_encoding").await?.as_deref() {
                     Some("UTF8") => Ok(connection),
                     _ => Err(Error::Encoding),
@@ -202,13 +211,15 @@ impl Connection {
         AssertSqlSafe(pieces.collect())
     }
 
-    /// Those of all tables, views and indexes, where it would create one.
+    /// Those of all tables, views, indexes and types, where it would create one.
     pub async fn names(&mut self) -> Result<Vec<String>, Error> {
         let query = match self.driver {
             Driver::Sqlite(_) => "SELECT lower(name) FROM sqlite_master",
             Driver::Postgres(_) => {
                 "SELECT CAST(relname AS TEXT) FROM pg_class JOIN pg_namespace ON relnamespace = pg_namespace.oid
-                 WHERE nspname = current_schema()"
+                 WHERE nspname = current_schema()
+                 UNION SELECT CAST(typname AS TEXT) FROM pg_type JOIN pg_namespace ON typnamespace = pg_namespace.oid
+                 WHERE nspname = current_schema() AND typcategory <> 'A'"
             }
         };
         self.texts(query, &[]).await
@@ -242,18 +253,91 @@ impl Connection {
         on_either!(self, |it| in_time(statements.execute(it)).await.map(drop))
     }
 
+    /// Runs `statements` that create tables, in which times have PostgreSQL's type.
+    pub async fn create(&mut self, statements: &str) -> Result<(), Error> {
+        self.run(&statements.replace(TIME, self.type_name(ColumnType::Time))).await
+    }
+
+    /// Earlier releases gave SQLite's times that type too. This makes it `TEXT` wherever it follows the text `after` in
+    /// the definition of `table`. Their cells are text already.
+    pub async fn retype_times(&mut self, table: &str, after: &str) -> Result<(), Error> {
+        let (old, new) = (format!("{after} {TIME}"), format!("{after} TEXT"));
+        let has_one = "SELECT name FROM sqlite_master WHERE name = $1 AND instr(sql, $2)";
+        let table = &self.named(table).0;
+        if !self.is_sqlite() || self.texts(has_one, &[table, &old]).await?.is_empty() {
+            return Ok(());
+        }
+        let next =
+            self.text("SELECT CAST(schema_version + 1 AS TEXT) FROM pragma_schema_version").await?;
+        self.run("PRAGMA writable_schema = ON").await?;
+        let retype = "UPDATE sqlite_master SET sql = replace(sql, $2, $3) WHERE name = $1";
+        self.texts(retype, &[table, &old, &new]).await?;
+        let next = next.ok_or(Error::Format)?;
+        self.run(&format!("PRAGMA schema_version = {next}; PRAGMA writable_schema = RESET")).await
+    }
+
+    /// Runs a `statement` that changes a table's columns, without holding up the table's readers while it waits for one.
+    pub(crate) async fn alter(&mut self, statement: &str) -> Result<(), Error> {
+        if self.is_sqlite() {
+            return self.run(statement).await;
+        }
+        let began = Instant::now();
+        self.run(&format!(
+            "SET LOCAL lock_timeout = {}; SAVEPOINT attempt",
+            ALTERS_WITHIN.as_millis()
+        ))
+        .await?;
+        loop {
+            match self.run(statement).await {
+                Err(error)
+                    if code_of(&error) == LOCK_NOT_AVAILABLE && began.elapsed() < PATIENCE =>
+                {
+                    if began.elapsed() < ALTERS_EVERY {
+                        tracing::warn!(
+                            "a new column waits for the queries that are using its table"
+                        );
+                    }
+                    self.run("ROLLBACK TO attempt").await?;
+                    tokio::time::sleep(ALTERS_EVERY).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
     /// Whatever the server's default is, a statement that has waited for another mirror must see what that has written.
     pub async fn begin(&mut self) -> Result<(), Error> {
-        match self.driver {
-            Driver::Sqlite(_) => self.run("BEGIN").await,
-            Driver::Postgres(_) => self.run("BEGIN ISOLATION LEVEL READ COMMITTED").await,
+        if self.is_sqlite() {
+            return self.begin_by("BEGIN").await;
         }
+        // The server does not notice that a client has left while it waits for a lock.
+        let patience = PATIENCE.as_millis();
+        let statements = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL client_min_messages = warning;
+             SET LOCAL lock_timeout = {patience}; SET LOCAL idle_in_transaction_session_timeout = {patience}"
+        );
+        self.begin_by(&statements).await
+    }
+
+    async fn begin_by(&mut self, statements: &str) -> Result<(), Error> {
+        self.is_in_transaction = true;
+        self.run(statements).await
+    }
+
+    pub async fn commit(&mut self) -> Result<(), Error> {
+        self.is_in_transaction = false;
+        self.run("COMMIT").await
+    }
+
+    pub async fn roll_back(&mut self) -> Result<(), Error> {
+        self.is_in_transaction = false;
+        self.run("ROLLBACK").await
     }
 
     /// Begins a transaction that waits for any other mirror's, though there is no row to lock yet.
     pub async fn begin_alone(&mut self) -> Result<(), Error> {
         match self.driver {
-            Driver::Sqlite(_) => self.run("BEGIN IMMEDIATE").await,
+            Driver::Sqlite(_) => self.begin_by("BEGIN IMMEDIATE").await,
             Driver::Postgres(_) => {
                 self.begin().await?;
                 self.run(&format!("SELECT pg_advisory_xact_lock({LOCK})")).await
@@ -267,17 +351,21 @@ impl Connection {
     }
 
     /// The one column of each row that a query gives.
-    pub async fn texts(
-        &mut self,
-        query: &'static str,
-        parameters: &[&str],
-    ) -> Result<Vec<String>, Error> {
-        let query = self.named(query);
-        on_either!(self, |it| {
-            let query =
-                parameters.iter().fold(sqlx::query_scalar(query), |query, it| query.bind(*it));
-            in_time(query.fetch_all(it)).await
-        })
+    pub async fn texts(&mut self, query: &str, parameters: &[&str]) -> Result<Vec<String>, Error> {
+        // PostgreSQL parses it and runs it in two exchanges, which must be with one session.
+        let (is_sqlite, query) = (self.is_sqlite(), self.named(query));
+        let is_alone = !is_sqlite && !self.is_in_transaction;
+        if is_alone {
+            self.begin().await?;
+        }
+        let texts = on_either!(self, |it| {
+            let query = sqlx::query_scalar(query).persistent(is_sqlite);
+            in_time(parameters.iter().fold(query, |query, it| query.bind(*it)).fetch_all(it)).await
+        });
+        if is_alone {
+            if texts.is_ok() { self.commit().await? } else { self.roll_back().await? }
+        }
+        texts
     }
 
     /// Inserts `rows`, or updates those whose keys are taken.
@@ -316,7 +404,8 @@ impl Connection {
             (ColumnType::Number, false) => "NUMERIC",
             (ColumnType::Bytes, true) => "BLOB",
             (ColumnType::Bytes, false) => "BYTEA",
-            (ColumnType::Time, _) => "TIMESTAMPTZ",
+            (ColumnType::Time, true) => "TEXT",
+            (ColumnType::Time, false) => TIME,
         }
     }
 
@@ -335,13 +424,15 @@ impl Connection {
     }
 
     /// Inserts or updates `rows`, a JSON list of lists with a cell for each column. All names are quoted already.
+    ///
+    /// If the database refuses any of them, as an index that its user has added may, it writes none and gives its error's code.
     pub(crate) async fn upsert_cells(
         &mut self,
         table: &str,
         key: &str,
         columns: &[(String, ColumnType)],
         rows: String,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<String>, Error> {
         let names = Vec::from_iter(columns.iter().map(|(name, _)| name.as_str()));
         let cells = columns.iter().enumerate().map(|(place, (_, of))| self.cell(place, *of));
         let source =
@@ -349,7 +440,19 @@ impl Connection {
         let source = format!("{} FROM {source}", Vec::from_iter(cells).join(", "));
         // The table itself may be named `excluded`.
         let target = format!("{table} AS target");
-        self.execute(&insertion(&target, key, &names, &source, IfTaken::Update), rows).await
+        let statement = insertion(&target, key, &names, &source, IfTaken::Update);
+        if self.is_sqlite() {
+            return self.execute(&statement, rows).await.map(|()| None);
+        }
+        self.run("SAVEPOINT attempt").await?;
+        match self.execute(&statement, rows).await {
+            Ok(()) => self.run("RELEASE attempt").await.map(|()| None),
+            Err(error) if REFUSALS.iter().any(|class| code_of(&error).starts_with(class)) => {
+                self.run("ROLLBACK TO attempt; RELEASE attempt").await?;
+                Ok(Some(code_of(&error)))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     pub(crate) async fn delete(
@@ -368,11 +471,14 @@ impl Connection {
     }
 
     async fn execute(&mut self, statement: &str, parameter: String) -> Result<(), Error> {
-        let statement = self.named(statement);
-        on_either!(self, |it| in_time(sqlx::query(statement).bind(parameter).execute(it))
-            .await
-            .map(drop))
+        self.texts(statement, &[&parameter]).await.map(drop)
     }
+}
+
+/// The database's own for an error, or else nothing.
+fn code_of(error: &Error) -> String {
+    let Error::Database(error) = error else { return String::new() };
+    error.as_database_error().and_then(|it| it.code()).unwrap_or_default().into()
 }
 
 fn insertion(table: &str, key: &str, columns: &[&str], source: &str, if_taken: IfTaken) -> String {

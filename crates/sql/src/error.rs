@@ -24,6 +24,12 @@ pub enum Error {
         "it is not a mirror in this version's format: name an empty database, and it is loaded anew"
     )]
     Format,
+    #[error(
+        "the database refuses {count} of the records of {table}, with the error code {code}, so that table is not \
+         complete. Up to 100 of their keys are under `refused` in the `place` of ledgerline_tables. If you have added \
+         an index that cannot hold their values, drop it, or make it a hash index"
+    )]
+    Refused { table: String, count: usize, code: String },
     /// One of an application's [`Contents`](crate::Contents). It will not pass.
     #[error("{0}")]
     Application(Box<dyn std::error::Error + Send + Sync>),

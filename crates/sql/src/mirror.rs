@@ -45,6 +45,11 @@ pub trait Contents {
         Ok(())
     }
 
+    /// What has kept the last step from being complete, if more steps will not mend that.
+    fn obstacle(&self) -> Option<Error> {
+        None
+    }
+
     /// Logs what has gone amiss since it was last asked, and returns the counts by name.
     fn report(&mut self) -> Vec<(&'static str, usize)> {
         Vec::new()

@@ -8,27 +8,54 @@ mod names;
 mod place;
 mod rights;
 mod stepping;
+mod wave;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::time::Instant;
 
-use ledgerline_client::{Client, Level, Outage, Snapshot, TableScan, Timestamp};
+use ledgerline_client::{Client, Level, Outage, Snapshot, Timestamp};
 
 use self::place::Place;
-use self::stepping::Stepping;
+use self::stepping::{Kept, Stepping};
 use crate::{Connection, Contents, Error, Progress, Step};
 
 /// They move in the same steps, so once they have caught up they are all of one moment.
 pub struct Tables {
-    /// By name, which is the order in which their places are locked. Each has the listing that the last step read
-    /// from, if any, so that the pages which that has read ahead are not wasted.
-    tables: BTreeMap<String, Option<TableScan>>,
+    /// By name, which is the order in which their places are locked.
+    tables: BTreeMap<String, Kept>,
+    /// The place of the first table that the last step left with a record refused.
+    refusing: Option<Place>,
 }
 
 impl Tables {
     pub fn new(names: &[String]) -> Tables {
-        Tables { tables: names.iter().map(|name| (name.clone(), None)).collect() }
+        Tables {
+            tables: names.iter().map(|name| (name.clone(), Kept::default())).collect(),
+            refusing: None,
+        }
+    }
+
+    /// Adds the columns that one table lacks, and says whether any did. That locks out its readers, so it is a
+    /// transaction of its own.
+    async fn add_fields(
+        &self,
+        connection: &mut Connection,
+        snapshot: &Snapshot,
+    ) -> Result<bool, Error> {
+        let client = snapshot.client();
+        let version = rights::version_of(client.charter(), snapshot.epoch());
+        for name in self.tables.keys() {
+            let mut place = Place::lock(connection, client, name).await?.ok_or(Error::Format)?;
+            if place.can_move_to(snapshot.epoch()) {
+                let layout = version.layout(name).map_err(ledgerline_client::Error::from)?;
+                if !place.columns.fit(layout) {
+                    place.columns.add_fields(connection, layout).await?;
+                    return place.store(connection, client.charter()).await.map(|()| true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the furthest behind of their places, and whether any has moved. Together they are complete only at one
@@ -42,17 +69,21 @@ impl Tables {
         let (client, began) = (snapshot.client(), Instant::now());
         let mut all = Progress { as_of: Timestamp::NEVER, complete: true, records: 0 };
         let (mut has_moved, mut moment) = (false, None);
-        for (name, scan) in &mut self.tables {
+        self.refusing = None;
+        for (name, kept) in &mut self.tables {
             let mut place = Place::lock(connection, client, name).await?.ok_or(Error::Format)?;
             if place.can_move_to(snapshot.epoch()) {
                 let stepping = Stepping { connection, snapshot, place: &mut place, batch, began };
-                all.records += stepping.run(scan).await?;
+                all.records += stepping.run(kept).await?;
                 place.store(connection, client.charter()).await?;
                 has_moved = true;
             }
             all.as_of = all.as_of.min(client.charter().end_of(place.epoch()));
             all.complete &=
                 place.is_complete() && place.epoch() == *moment.get_or_insert(place.epoch());
+            if self.refusing.is_none() && !place.refused.is_empty() && place.unread.is_empty() {
+                self.refusing = Some(place);
+            }
         }
         Ok((all, has_moved))
     }
@@ -83,7 +114,7 @@ impl Contents for Tables {
         for name in self.tables.keys() {
             Place::establish(connection, client, name).await?;
         }
-        connection.run("COMMIT").await
+        connection.commit().await
     }
 
     async fn advance(
@@ -99,13 +130,23 @@ impl Contents for Tables {
             return Ok(Step::Waited);
         }
         connection.begin().await?;
+        if self.add_fields(connection, snapshot).await? {
+            return connection.commit().await.map(|()| Step::Waited);
+        }
         let step = match self.advance_each(connection, snapshot, batch).await {
             Ok(_) | Err(Error::Ledger(_)) if !are_settled(self) => Step::Waited,
             Ok((progress, true)) => Step::Moved(progress),
             Ok((progress, false)) => Step::Stayed(progress),
             Err(error) => return Err(error),
         };
-        connection.run(if let Step::Moved(_) = step { "COMMIT" } else { "ROLLBACK" }).await?;
+        match step {
+            Step::Moved(_) => connection.commit().await?,
+            _ => connection.roll_back().await?,
+        }
         Ok(step)
+    }
+
+    fn obstacle(&self) -> Option<Error> {
+        self.refusing.as_ref()?.refusal()
     }
 }

@@ -105,7 +105,7 @@ impl Contents for Claims {
         place.follow_rights(client, charter);
         let (as_of, complete) = (charter.end_of(place.epoch()), place.backlog.is_empty());
         if snapshot.epoch() < place.epoch() || snapshot.epoch() == place.epoch() && complete {
-            connection.run("ROLLBACK").await?;
+            connection.roll_back().await?;
             self.loaded = None;
             return Ok(Step::Stayed(Progress { as_of, complete, records: 0 }));
         }

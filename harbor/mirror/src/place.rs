@@ -28,6 +28,9 @@ const LATER_NAMES: [&str; 7] = [
 /// The tables whose changes it follows.
 pub(crate) const FOLLOWED: [&str; 3] = ["status", "refund", "link"];
 
+/// The tables that have times.
+const TIMED: [&str; 5] = ["mirror", "claims", "rulings", "payments", "receipts"];
+
 const MIRROR: Table = Table { name: "mirror", key: "member" };
 
 const CREATE: &str = "
@@ -91,16 +94,24 @@ impl Place {
     /// extended, and every row is then loaded again over itself.
     pub async fn establish(connection: &mut Connection, client: &Client) -> Result<(), Error> {
         connection.begin_alone().await?;
-        connection.run(CREATE).await?;
-        match Place::lock(connection, client).await?.map(|place| place.format) {
-            Some(FORMAT..) => return connection.run("COMMIT").await,
+        connection.create(CREATE).await?;
+        let format = Place::lock(connection, client).await?.map(|place| place.format);
+        // A mirror of format 2 has no `receipts`, so a table of that name is its user's.
+        let has_receipts = format >= Some(FORMAT);
+        for table in
+            TIMED.into_iter().filter(|it| format.is_some() && (has_receipts || *it != "receipts"))
+        {
+            connection.retype_times(table, "").await?;
+        }
+        match format {
+            Some(FORMAT..) => return connection.commit().await,
             Some(_) => {}
             None => create_schema(connection).await?,
         }
         let mut renamed = connection.names().await?;
         renamed.retain(|name| LATER_NAMES.contains(&name.as_str()));
         connection.renamed.clone_from(&renamed);
-        connection.run(include_str!("../format-3.sql")).await?;
+        connection.create(include_str!("../format-3.sql")).await?;
         let format = if renamed.is_empty() { FORMAT } else { FORMAT_RENAMED };
         let as_of = client.charter().end_of(Epoch(0));
         let progress = Progress { as_of, complete: false, records: 0 };
@@ -148,7 +159,7 @@ impl Place {
             "place": json!(Place { epoch: epoch.0, ..self }).to_string(),
         });
         connection.upsert(MIRROR, &[row]).await?;
-        connection.run("COMMIT").await
+        connection.commit().await
     }
 }
 
@@ -158,7 +169,7 @@ async fn create_schema(connection: &mut Connection) -> Result<(), Error> {
         true => "(strftime('%s', as_of) - strftime('%s', submitted_at)) / 86400",
         false => "CAST(EXTRACT(DAY FROM as_of - submitted_at) AS INTEGER)",
     };
-    connection.run(include_str!("../schema.sql")).await?;
+    connection.create(include_str!("../schema.sql")).await?;
     let view = format!(
         "CREATE VIEW open_claims AS SELECT claims.*, {age} AS age_days FROM claims, mirror
          WHERE stage IN ('submitted', 'approved')"

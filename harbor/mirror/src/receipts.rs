@@ -116,7 +116,7 @@ pub(crate) async fn keep_some(
     connection.upsert(RECEIPTS, &kept).await?;
     connection.upsert(RECEIPTS, &missed).await?;
     keep_charter(connection, client.charter()).await?;
-    connection.run("COMMIT").await?;
+    connection.commit().await?;
     Ok(Some(missed.len()))
 }
 

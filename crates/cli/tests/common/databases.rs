@@ -95,6 +95,23 @@ impl Postgres {
         format!("postgres://office:{PASSWORD}@127.0.0.1:{}/{database}", self.port.numbers[0])
     }
 
+    /// It serves the database `postgres`.
+    pub fn pooler(&self) -> Pooler {
+        let port = Ports::choose(1).unwrap();
+        let (ours, theirs) = (self.port.numbers[0], port.numbers[0]);
+        let settings = format!(
+            "[databases]\n* = host=127.0.0.1 port={ours} user=office password={PASSWORD}\n\
+             [pgbouncer]\nlisten_addr=127.0.0.1\nlisten_port={theirs}\nunix_socket_dir=\nauth_type=any\n\
+             pool_mode=transaction\ndefault_pool_size=1\nignore_startup_parameters=extra_float_digits\n"
+        );
+        fs::write(self.folder.path().join("pooler.ini"), settings).unwrap();
+        let server =
+            as_owner(self.folder.path(), "/usr/sbin/pgbouncer").args(["-q", "pooler.ini"]).spawn();
+        let url = format!("postgres://office@127.0.0.1:{theirs}/postgres");
+        eventually("PgBouncer is ready", || query(&url, "SELECT 1").is_ok());
+        Pooler { url, server: server.unwrap(), _port: port }
+    }
+
     pub fn authority(&self) -> PathBuf {
         self.folder.path().join("authority.pem")
     }
@@ -112,13 +129,30 @@ impl Drop for Postgres {
     }
 }
 
+/// PgBouncer, which lends its one session to each transaction in turn.
+pub struct Pooler {
+    pub url: String,
+    server: Child,
+    _port: Ports,
+}
+
+impl Drop for Pooler {
+    fn drop(&mut self) {
+        self.server.kill().unwrap();
+        self.server.wait().unwrap();
+    }
+}
+
+pub fn psql(database: &str) -> Command {
+    let mut command = Command::new(program("psql"));
+    command.env("PGTZ", "UTC").args(["-XAtq", database]);
+    command
+}
+
 /// The rows, sorted, with `|` between their cells, and with times and truths as SQLite shows them.
 pub fn query(database: &str, sql: &str) -> Result<Vec<String>, String> {
     let output = if database.starts_with("postgres://") {
-        Command::new(program("psql"))
-            .env("PGTZ", "UTC")
-            .args(["-XAtq", database, "-c", sql])
-            .output()
+        psql(database).args(["-c", sql]).output()
     } else {
         // It must not create the file: the mirror does, for its owner alone.
         let file = format!("file:{database}?mode=rw");

@@ -132,6 +132,12 @@ async fn catch_up(member: &Member, mirror: &mut Mirror<impl Contents>) -> Result
             {
                 return Ok(Progress { records, ..reached });
             }
+            Ok(_)
+                if mirror.reached().is_some_and(|it| it.as_of >= wanted)
+                    && let Some(obstacle) = mirror.contents.obstacle() =>
+            {
+                return Err(obstacle);
+            }
             Ok(Some(_)) => {
                 advanced = Instant::now();
                 bar.set_message(count(records as u64, "record"));
@@ -164,7 +170,10 @@ async fn follow(member: &Member, mirror: &mut Mirror<impl Contents>) -> Error {
                 pause(member).await;
             }
             Ok(Some(_)) if is_due => {
-                tracing::info!("loading");
+                match mirror.contents.obstacle() {
+                    Some(obstacle) => tracing::warn!("{obstacle}"),
+                    None => tracing::info!("loading"),
+                }
                 (is_following, reported) = (false, Some(Instant::now()));
             }
             Ok(Some(_)) => {}

@@ -12,9 +12,12 @@ use crate::database::ColumnType;
 use crate::{Connection, Error};
 
 const KEY: &str = "_key";
+const WRITTEN_AT: &str = "_written_at";
 
 /// A statement ends with the row that takes it to this size.
 const STATEMENT_BYTES: usize = 1 << 20;
+
+const DELETED_AT_ONCE: usize = 500;
 
 /// They are stored with the table's place, so that no column's name ever changes.
 #[derive(Serialize, Deserialize)]
@@ -131,7 +134,7 @@ impl Columns {
             columns.push("_total", Source::Total);
         } else {
             columns.push("_body", Source::Body);
-            columns.push("_written_at", Source::Time);
+            columns.push(WRITTEN_AT, Source::Time);
             columns.push("_transaction", Source::Transaction);
         }
         // The mirror's own have the first choice of names, and come last.
@@ -151,12 +154,18 @@ impl Columns {
 
     fn push_fields(&mut self, layout: Layout) {
         for (name, declared) in layout.fields() {
-            let holds_it =
-                |it: &Column| matches!(&it.holds, Source::Field(held, _) if held == name);
-            if !self.columns.iter().any(holds_it) {
+            if !self.has_field(name) {
                 self.push(name, Source::Field(name.into(), Form::of(declared)));
             }
         }
+    }
+
+    fn has_field(&self, name: &str) -> bool {
+        self.columns.iter().any(|it| matches!(&it.holds, Source::Field(held, _) if held == name))
+    }
+
+    pub fn fit(&self, layout: Layout) -> bool {
+        layout.fields().all(|(name, _)| self.has_field(name))
     }
 
     fn typed(&self) -> Vec<(String, ColumnType)> {
@@ -187,37 +196,67 @@ impl Columns {
         self.push_fields(layout);
         for (name, of) in self.typed().into_iter().skip(had) {
             let of = connection.type_name(of);
-            connection.run(&format!("ALTER TABLE {table} ADD COLUMN {name} {of}")).await?;
+            connection.alter(&format!("ALTER TABLE {table} ADD COLUMN {name} {of}")).await?;
         }
         Ok(())
     }
 
-    pub async fn clear(&self, connection: &mut Connection) -> Result<(), Error> {
-        connection.run(&format!("DELETE FROM {}", quoted(&self.sql_name))).await
+    pub async fn retype_times(&self, connection: &mut Connection) -> Result<(), Error> {
+        connection.retype_times(&self.sql_name, &quoted(WRITTEN_AT)).await
     }
 
-    /// Writes `rows`, whose keys all differ, and deletes those that are absent.
+    /// Deletes the first few rows `after` a key. Returns the last one's key, unless there was none.
+    pub async fn delete_some(
+        &self,
+        connection: &mut Connection,
+        after: &str,
+    ) -> Result<Option<String>, Error> {
+        let table = quoted(&self.sql_name);
+        let first = format!(
+            "SELECT {KEY} FROM {table} WHERE {KEY} > $1 ORDER BY {KEY} LIMIT {DELETED_AT_ONCE}"
+        );
+        let mut keys = connection.texts(&first, &[after]).await?;
+        connection.delete(&table, KEY, &Vec::from_iter(keys.iter().map(String::as_str))).await?;
+        Ok(keys.pop())
+    }
+
+    /// Writes `rows`, whose keys all differ, and deletes those that are absent. It also deletes those that the database
+    /// refuses, and returns their keys, each with its error's code.
     pub async fn write(
         &self,
         connection: &mut Connection,
         chain: &Charter,
         rows: &[TableRow],
-    ) -> Result<(), Error> {
+    ) -> Result<Vec<(String, String)>, Error> {
         let (table, typed) = (quoted(&self.sql_name), self.typed());
         let (absent, present): (Vec<_>, Vec<_>) =
             rows.iter().partition(|it| it.entry == Entry::Absent);
-        let absent = Vec::from_iter(absent.iter().map(|it| it.key.as_str()));
-        connection.delete(&table, KEY, &absent).await?;
-        let mut present = present.into_iter().peekable();
+        let (mut present, mut refused) = (present.into_iter().peekable(), Vec::new());
         while present.peek().is_some() {
-            let mut lines = String::new();
-            while let Some(row) = present.next_if(|_| lines.len() < STATEMENT_BYTES) {
-                lines += if lines.is_empty() { "[" } else { "," };
-                lines += &self.cells(chain, row)?.to_string();
+            let (mut keys, mut lines, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while let Some(row) = present.next_if(|_| bytes < STATEMENT_BYTES) {
+                let line = self.cells(chain, row)?.to_string();
+                bytes += line.len();
+                keys.push(&row.key);
+                lines.push(line);
             }
-            connection.upsert_cells(&table, KEY, &typed, lines + "]").await?;
+            // A statement that is refused is halved, until it has only the row that is to blame.
+            let mut due = vec![(0, lines.len())];
+            while let Some((start, end)) = due.pop() {
+                let rows = format!("[{}]", lines[start..end].join(","));
+                match connection.upsert_cells(&table, KEY, &typed, rows).await? {
+                    None => {}
+                    Some(code) if end == start + 1 => refused.push((keys[start].to_string(), code)),
+                    Some(_) => {
+                        due.extend([(start, start.midpoint(end)), (start.midpoint(end), end)])
+                    }
+                }
+            }
         }
-        Ok(())
+        let gone = absent.iter().map(|it| it.key.as_str());
+        let gone = Vec::from_iter(gone.chain(refused.iter().map(|(key, _)| key.as_str())));
+        connection.delete(&table, KEY, &gone).await?;
+        Ok(refused)
     }
 
     /// A record has the fields of the version that it was written under, whatever its body looks like now.

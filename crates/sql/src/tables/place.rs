@@ -2,7 +2,10 @@
 //!
 //! Once a table's listing has ended, **a key that has not changed since `epoch` is as it was then, and no row is from
 //! a later snapshot than `newest`.** A step moves `epoch` on through the feed, and reads each key that it passes from
-//! a snapshot that is no older. So whenever `epoch` has reached `newest`, every row is of that one moment.
+//! a snapshot that is no older, or else notes it as `unread` or `refused`. So whenever `epoch` has reached `newest` and
+//! there is no such key, every row is of that one moment.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_client::{Charter, Client, Epoch};
 use serde::{Deserialize, Serialize};
@@ -14,6 +17,9 @@ use crate::{Connection, Error, Owner, Table};
 
 /// Raise it when a column's meaning changes, and convert the earlier ones in [`Place::establish`].
 const FORMAT: u32 = 1;
+
+/// That of a place with keys that are `unread` or `refused`, which an earlier release would pass over.
+const FORMAT_WITH_KEYS: u32 = 2;
 
 const PLACES: Table = Table { name: "ledgerline_tables", key: "name" };
 
@@ -37,12 +43,18 @@ pub(super) struct Place {
     pub rights: u32,
     epoch: u64,
     newest: u64,
+    /// Keys that have changed by `epoch`, and that no step has had the time to read.
+    #[serde(default)]
+    pub unread: BTreeSet<String>,
+    /// Keys whose records the database has refused, each with its error's code. They have no rows.
+    #[serde(default)]
+    pub refused: BTreeMap<String, String>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(super) enum Stage {
-    /// Whatever rows there are will be replaced.
+    /// Whatever rows there are will be deleted.
     Unlisted,
     /// The rows are those before this cursor.
     Listing(String),
@@ -56,11 +68,12 @@ impl Place {
         client: &Client,
         table: &str,
     ) -> Result<(), Error> {
-        connection.run(CREATE).await?;
+        connection.create(CREATE).await?;
+        connection.retype_times(PLACES.name, "").await?;
         if let Some(place) = Place::lock(connection, client, table).await?
             && place.columns.exist(connection).await?
         {
-            return Ok(());
+            return place.columns.retype_times(connection).await;
         }
         let mut taken = connection.names().await?;
         let others = "SELECT sql_name FROM ledgerline_tables WHERE name <> $1";
@@ -76,7 +89,9 @@ impl Place {
             Columns::new(table, sql_name, layout.map_err(ledgerline_client::Error::from)?);
         columns.create(connection).await?;
         let (owner, stage) = (Owner::of(client), Stage::Unlisted);
-        let place = Place { format: FORMAT, owner, columns, stage, rights: 0, epoch: 0, newest: 0 };
+        let (rights, epoch, newest, unread, refused) = Default::default();
+        let mut place =
+            Place { format: FORMAT, owner, columns, stage, rights, epoch, newest, unread, refused };
         place.store(connection, client.charter()).await
     }
 
@@ -89,12 +104,19 @@ impl Place {
         let locking =
             "UPDATE ledgerline_tables SET complete = complete WHERE name = $1 RETURNING place";
         let Some(text) = connection.texts(locking, &[table]).await?.pop() else { return Ok(None) };
-        let place = serde_json::from_str::<Place>(&text).ok().filter(|it| it.format == FORMAT);
+        let place = serde_json::from_str::<Place>(&text)
+            .ok()
+            .filter(|it| (FORMAT..=FORMAT_WITH_KEYS).contains(&it.format));
         let place = place.ok_or(Error::Format)?;
         place.owner.require(client).map(|()| Some(place))
     }
 
-    pub async fn store(&self, connection: &mut Connection, charter: &Charter) -> Result<(), Error> {
+    pub async fn store(
+        &mut self,
+        connection: &mut Connection,
+        charter: &Charter,
+    ) -> Result<(), Error> {
+        self.format = if self.owes_rows() { FORMAT_WITH_KEYS } else { FORMAT };
         let row = json!({
             "name": self.columns.table,
             "sql_name": self.columns.sql_name,
@@ -110,12 +132,29 @@ impl Place {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.stage == Stage::Following && self.newest <= self.epoch
+        self.stage == Stage::Following && self.newest <= self.epoch && !self.owes_rows()
+    }
+
+    fn owes_rows(&self) -> bool {
+        !self.unread.is_empty() || !self.refused.is_empty()
+    }
+
+    pub fn refusal(&self) -> Option<Error> {
+        let (table, count) = (self.columns.table.clone(), self.refused.len());
+        self.refused.values().next().cloned().map(|code| Error::Refused { table, count, code })
     }
 
     /// It never goes back, and is never ahead of the snapshot that it reads from.
     pub fn can_move_to(&self, snapshot: Epoch) -> bool {
-        snapshot.0 > self.epoch || snapshot.0 == self.epoch && self.stage != Stage::Following
+        snapshot.0 > self.epoch
+            || snapshot.0 == self.epoch
+                && (self.stage != Stage::Following || !self.unread.is_empty())
+    }
+
+    /// The SQL table is to be emptied.
+    pub fn abandon(&mut self) {
+        (self.stage, self.unread, self.refused) =
+            (Stage::Unlisted, BTreeSet::new(), BTreeMap::new());
     }
 
     /// The SQL table is now empty, and is to be listed at `seal`.
@@ -123,7 +162,7 @@ impl Place {
         (self.epoch, self.newest, self.rights) = (seal.0, seal.0, rights);
     }
 
-    /// All keys that changed `through` an epoch have been written, as they were at `read_at` or earlier.
+    /// All keys that changed `through` an epoch have been noted, or written as they were at `read_at` or earlier.
     pub fn pass(&mut self, through: Epoch, read_at: Epoch) {
         (self.epoch, self.newest) = (through.0, self.newest.max(read_at.0));
     }

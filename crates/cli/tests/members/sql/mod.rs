@@ -1,6 +1,7 @@
 //! `ledgerline mirror --table`, on real databases and real clusters with a liar in every shard.
 
 mod model;
+mod surroundings;
 
 use std::process::Command;
 
