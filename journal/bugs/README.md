@@ -575,3 +575,11 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [981. A new field during a long report blocked every reader of a mirror](981-new-column-blocks-readers.md)
 - [982. In SQLite, a mirror's times compared wrongly with a year](982-times-in-sqlite.md)
 - [983. A mirror could not start if a type had its table's name](983-name-of-a-type.md)
+- [970. A role with only `look_up` could list every debited account](970-debit-tables-list-accounts.md)
+- [971. Paging through an index sent a patient's key and fields to other regions](971-places-leave-their-region.md)
+- [972. An index misordered a word that begins another, and its bounds dropped rows](972-words-that-begin-others.md)
+- [973. A refusal told a token without `read` which other insurer had a claim](973-refusal-names-an-insurer.md)
+- [974. Reopening a secondary claim undid an erasure of it](974-reopening-copies-a-body.md)
+- [975. A secondary claim that was reopened while its key was lost stayed blank](975-reopening-blanks-a-claim.md)
+- [976. After an exception, a Python listing ended as if it were complete](976-listing-ends-after-an-exception.md)
+- [977. The demo's sample claims stopped after 256](977-demo-samples-stop.md)

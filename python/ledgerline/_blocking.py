@@ -27,10 +27,20 @@ def _wait(call: Call[T]) -> T:
         return call.wait()
 
 
-def _pages(opening: Call[_native.TableScan]) -> Iterator[TablePage]:
-    scan = _wait(opening)
-    while page := _wait(scan.next_page()):
-        yield TablePage(*page)
+class _Pages(Iterator[TablePage]):
+    """It is no generator, since an exception would end one as if it had no more pages."""
+
+    def __init__(self, scan: _native.TableScan) -> None:
+        self._scan = scan
+        self._returned = 0
+
+    def __next__(self) -> TablePage:
+        fields = _wait(self._scan.page(self._returned))
+        if fields is None:
+            raise StopIteration
+        page = TablePage(*fields)
+        self._returned += 1
+        return page
 
 
 class _Reader(ABC):
@@ -72,7 +82,7 @@ class Snapshot(BaseSnapshot, _Reader):
 
     def table(self, prefix: str, *, limit: int = MOST_ROWS) -> Iterator[TablePage]:
         """Like `Client.table`, in this snapshot. Take the first page within its minute."""
-        return _pages(self._native.table(prefix, limit))
+        return _Pages(self._native.table(prefix, limit))
 
     def by_index(
         self,
@@ -156,10 +166,10 @@ class Client(BaseClient):
     ) -> Iterator[TablePage]:
         """All that this member may read under a table or a prefix, as of one seal, page by page.
 
-        The first page waits about 3 s, for a seal that has all that was saved. After an exception,
-        call it again with the last page's `cursor`.
+        The first page waits about 3 s, for a seal that has all that was saved. No exception loses a
+        page: go on iterating, or call it again with the last page's `cursor`.
         """
-        return _pages(self._native.table(prefix, cursor, limit))
+        return _Pages(self._native.table(prefix, cursor, limit))
 
     def feed(self, prefix: str, start: Start = "now") -> Feed[Change]:
         """Each change that this member may read under a table or a prefix, exactly once."""

@@ -149,14 +149,17 @@ impl Client {
         )
     }
 
-    fn table(&self, prefix: String, cursor: Option<String>, limit: usize) -> PyResult<Call> {
+    fn table(&self, prefix: String, cursor: Option<String>, limit: usize) -> PyResult<TableScan> {
         let client = self.client.clone();
-        TableScan::open(self.runtime, limit, async move {
-            let prefix = stored_key(client.vault(), &prefix).await?;
-            Ok(match cursor {
-                Some(cursor) => client.resume_table(prefix.as_str(), cursor.parse()?).await?,
-                None => client.table(prefix.as_str()).await?,
-            })
+        TableScan::new(self.runtime, limit, move || {
+            let (client, prefix, cursor) = (client.clone(), prefix.clone(), cursor.clone());
+            async move {
+                let prefix = stored_key(client.vault(), &prefix).await?;
+                Ok(match cursor {
+                    Some(cursor) => client.resume_table(prefix.as_str(), cursor.parse()?).await?,
+                    None => client.table(prefix.as_str()).await?,
+                })
+            }
         })
     }
 
@@ -236,11 +239,14 @@ impl Snapshot {
         })
     }
 
-    fn table(&self, prefix: String, limit: usize) -> PyResult<Call> {
+    fn table(&self, prefix: String, limit: usize) -> PyResult<TableScan> {
         let snapshot = self.snapshot.clone();
-        TableScan::open(self.runtime, limit, async move {
-            let prefix = stored_key(snapshot.client().vault(), &prefix).await?;
-            Ok(snapshot.table(prefix.as_str()).await?)
+        TableScan::new(self.runtime, limit, move || {
+            let (snapshot, prefix) = (snapshot.clone(), prefix.clone());
+            async move {
+                let prefix = stored_key(snapshot.client().vault(), &prefix).await?;
+                Ok(snapshot.table(prefix.as_str()).await?)
+            }
         })
     }
 

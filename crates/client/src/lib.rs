@@ -35,6 +35,7 @@
 //! | `vault` | encrypting records, and keeping names out of their keys |
 //! | `api` | what a member's program calls: transactions, snapshots, feeds and audits |
 //! | `attempt` | running a closure, attempt by attempt, with the cache, the turns and the batches |
+//! | `index` | the bounds and the order of a listing, and what it asks each shard |
 //! | `link` | the way to the replicas: drivers, the chain of charters and the clock |
 //! | `control` | retries, the concurrency limit and the queues, as state machines with no I/O |
 //! | `time`, `error` | the clocks, and every way in which a call can fail |
@@ -45,6 +46,7 @@ mod attempt;
 #[doc(hidden)]
 pub mod control;
 mod error;
+mod index;
 mod link;
 mod opening;
 mod time;
@@ -52,12 +54,10 @@ mod vault;
 
 pub use api::admission::Admission;
 pub use api::audit::{ShardAudit, Verdict};
-pub use api::bounds::{TimeSpan, parse_time};
 pub use api::client::Client;
 pub use api::cursor::Cursor;
 pub use api::feed::{Feed, Start};
 pub use api::freeze::{FreezeError, FreezeOptions, Freezing, FrozenKey, ShardFreezing, freeze};
-pub use api::listing::{Listed, Listing};
 pub use api::nested::Nested;
 pub use api::outcome::Outcome;
 pub use api::pace::{Pace, Turn, in_parallel, worker_threads};
@@ -73,6 +73,8 @@ pub use attempt::{
 };
 pub use control::Window;
 pub use error::{Error, Expiry, Outage};
+pub use index::bounds::{TimeSpan, parse_time};
+pub use index::listing::{Listed, Listing};
 pub use ledgerline_protocol::{
     Authorship, BadField, Change, Charter, ClockOffset, Culprit, Disclosure, Entry, Epoch, Fields,
     Header, Health, IDEMPOTENCY_TABLE, Key, KeyRange, Kind, LOADER, Level, Load, MemberId, Op,

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the top down, as in the crate's documentation. The vault is above them all.
-const MODULES: [&str; 6] = ["api", "attempt", "link", "control", "time.rs", "error.rs"];
+const MODULES: [&str; 7] = ["api", "attempt", "index", "link", "control", "time.rs", "error.rs"];
 
 fn files_of(module: &str) -> Vec<PathBuf> {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("src").join(module);

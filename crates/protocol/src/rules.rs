@@ -154,7 +154,7 @@ impl Part {
         for scan in &self.scans {
             let location = charter.locate_range(&scan.range)?;
             require(location.shard == charter.name_in(&scan.range, shard), Violation::WrongShard)?;
-            require(location.may_read(author), Violation::MayNotRead)?;
+            require(location.may_have_scanned(author, charter.level()), Violation::MayNotRead)?;
         }
         let (mut locations, mut hashed) = (SmallVec::<[Location; FEW_ITEMS]>::new(), 0);
         for (place, item) in self.items.iter().enumerate() {

@@ -157,7 +157,8 @@ pub fn title(client: &Client) -> String {
 
 fn submit(claim: &ClaimId) -> Submit {
     let (claim, document) = (claim.clone(), b"MRI, left knee, no contrast".into());
-    let reference = Some(format!("A-{}", claim.id));
+    // An account is one patient's.
+    let reference = Some(format!("A-{}", claim.patient));
     Submit { reference, document, ..Submit::new(claim, vec![Line::new(KNEE_SCAN, BILLED)]) }
 }
 
@@ -197,4 +198,19 @@ async fn narrate<O: Operation>(client: &Client, operation: O) -> anyhow::Result<
     let plural = if shards.len() == 1 { "" } else { "s" };
     println!("  saved in {ms:.1} ms, with a proof signed by shard{plural} {}", shards.join(", "));
     Ok(saved)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Claims on one account would be taken for one patient's, and refused as the same care.
+    #[test]
+    fn each_patient_has_an_account_of_her_own() {
+        let [ada, ben] = ["ada", "ben"].map(|patient| {
+            let key = format!("claim/r0/{patient}/m7/m0/1");
+            submit(&ClaimId::from_key(&key.into()).unwrap()).reference
+        });
+        assert_ne!(ada, ben);
+    }
 }

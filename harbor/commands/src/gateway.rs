@@ -1,6 +1,7 @@
 //! Harbor's routes in a member's gateway, and its claims in the console.
 
 mod claims;
+mod discretion;
 mod fhir;
 mod harbor;
 mod running;

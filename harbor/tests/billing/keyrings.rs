@@ -5,6 +5,7 @@ mod drawn;
 mod erasures;
 mod losses;
 mod reloads;
+mod reopening;
 
 use std::fs;
 use std::path::PathBuf;

@@ -112,7 +112,8 @@ fn fhir_a_claim_that_the_gateway_gave_back_is_not_billed_again() {
     let created = gateway.post("/fhir/Claim", &claim);
     assert_eq!(created["resourceType"], "Claim");
     gateway.post("/fhir/Claim/$submit", &created);
-    assert_eq!(gateway.get("/fhir/Claim")["total"], 1, "one Claim has become two");
+    let found = gateway.get("/fhir/Claim");
+    assert_eq!(found["total"], 1, "one Claim has become two: {found}");
 }
 
 /// The insurer `m1` only saves one patient's coverage again and again, as it stands.

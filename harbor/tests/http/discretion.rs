@@ -210,6 +210,27 @@ fn no_answer_shows_what_is_stored_to_a_token_that_may_not_read() {
         });
         assert_eq!(answer.1.parse::<Value>().unwrap()["key"], write["key"], "{answer:?}");
     }
+    // A secondary claim that omits the stored primary is refused, and only a reader is told whose that is.
+    let other = issuer.gateway_with(&cluster, MemberId(1), &flags);
+    must(&other, "/harbor/offer", json!({ "hospital": "m7", "fees_cents": { "99213": 1 } }));
+    must(hospital, "/harbor/accept", json!({ "insurer": "m1" }));
+    must(&other, "/harbor/enrol", json!({ "region": "r0", "patient": "ada" }));
+    let secondary = json!({
+        "claim": "claim/r0/ada/m7/m1/1", "reference": "1", "place": 2, "left_cents": [1], "after": "outside",
+        "lines": [{ "procedure": "99213", "billed_cents": 432_198 }],
+    });
+    let names_the_insurer =
+        [&issuer.token(MemberId(7), "bill", &[]), &hospital.token].map(|token| {
+            let flags = ["--oauth2-bearer", token, "--json", &secondary.to_string()];
+            let mut answer = (0, String::new());
+            eventually("the gateway can answer", || {
+                answer = hospital.call("/harbor/submit", &flags);
+                answer.0 < 500
+            });
+            answer.1.contains(" m0")
+        });
+    assert_eq!(names_the_insurer, [false, true]);
+
     let to_a_reader = requests.iter().flat_map(|(path, body)| {
         gateways
             .each_ref()

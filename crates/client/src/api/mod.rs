@@ -3,7 +3,6 @@
 pub mod admission;
 mod amend;
 pub mod audit;
-pub mod bounds;
 pub mod client;
 pub mod cursor;
 pub mod feed;
@@ -11,7 +10,6 @@ mod feed_rights;
 mod footprint;
 pub mod freeze;
 mod layer;
-pub mod listing;
 pub mod nested;
 pub mod outcome;
 pub mod pace;

@@ -1,14 +1,11 @@
 //! Reading the whole database as it was at one seal.
 
-use std::sync::Arc;
-
 use futures::future::try_join_all;
 use ledgerline_protocol::{Entry, Epoch, Key, KeyRange, ShardId, Timestamp, Value};
-use parking_lot::Mutex;
 
 use super::client::Client;
-use super::listing::{Leftovers, Listed, Listing};
 use crate::error::Error;
+use crate::index::listing::{Listed, Listing};
 use crate::link::{RangeRead, Reading, record_of, total_of};
 
 /// Exactly the transactions with a timestamp before [`as_of`](Self::as_of), on every shard.
@@ -19,12 +16,11 @@ use crate::link::{RangeRead, Reading, record_of, total_of};
 pub struct Snapshot {
     client: Client,
     epoch: Epoch,
-    leftovers: Arc<Mutex<Option<Leftovers>>>,
 }
 
 impl Snapshot {
     pub(crate) fn new(client: Client, epoch: Epoch) -> Snapshot {
-        Snapshot { client, epoch, leftovers: Arc::default() }
+        Snapshot { client, epoch }
     }
 
     pub fn client(&self) -> &Client {
@@ -85,11 +81,11 @@ impl Snapshot {
     /// The first `limit` records of a listing. Pages of one snapshot miss and repeat nothing.
     pub async fn list(&self, listing: &Listing, limit: usize) -> Result<Vec<Listed>, Error> {
         let charter = self.client().link().placing_in(self.epoch(), ShardId(0)).await?;
-        let mut leftovers = self.leftovers.lock().take();
-        let page =
-            listing.merge(charter, limit, &mut leftovers, |range| self.scan(range, limit)).await;
-        *self.leftovers.lock() = leftovers;
-        page
+        let (kept, scan) = (&self.client.0.leftovers, |range, rows| self.scan(range, rows));
+        let (page, leftovers) =
+            listing.merge(charter, limit, kept.take(self.epoch, listing), scan).await?;
+        leftovers.into_iter().for_each(|it| kept.keep(self.epoch, it));
+        Ok(page)
     }
 
     fn reading(&self) -> Reading {

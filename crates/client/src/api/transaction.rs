@@ -13,6 +13,7 @@ use super::footprint::Footprint;
 use super::layer::{LayerId, Layers, OUTERMOST, Step};
 use crate::attempt::{Turns, View};
 use crate::error::Error;
+use crate::index::listing::{Listed, Listing};
 use crate::link::{RangeRead, record_of, total_of};
 
 /// A cheap handle on one attempt at a transaction.
@@ -150,6 +151,16 @@ impl Transaction {
     /// they were before this transaction.
     pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
         self.view.read_range(range, limit).await
+    }
+
+    /// The first `limit` records of a listing, as they were before this transaction's own writes.
+    ///
+    /// It scans every shard, and conflicts if anyone changes what was scanned. A report should use a
+    /// [`Snapshot`](crate::Snapshot), which holds up no one.
+    pub async fn list(&self, listing: &Listing, limit: usize) -> Result<Vec<Listed>, Error> {
+        let charter = self.client().link().placing();
+        self.view.rw_set().listed_across.insert(charter.shards().len());
+        Ok(listing.merge(charter, limit, None, |range, rows| self.scan(range, rows)).await?.0)
     }
 
     /// Writes a record, whatever the key holds.

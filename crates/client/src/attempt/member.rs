@@ -9,11 +9,13 @@ use super::read_cache::ReadCache;
 use super::tickets::SharedQueues;
 use super::twins::Doubt;
 use crate::error::Error;
+use crate::index::listing::KeptLeftovers;
 use crate::link::Link;
 
 pub(crate) struct Member {
     pub link: Arc<Link>,
     pub holding: Holding,
+    pub leftovers: KeptLeftovers,
     pub(super) cache: ReadCache,
     pub(super) queues: SharedQueues,
     /// Once that has been read. It never grows.
@@ -30,7 +32,7 @@ impl Member {
     ) -> Result<Arc<Member>, Error> {
         let link = Link::new(levels, charter.clone(), key)?;
         let holding = Holding::new(charter, link.member, key);
-        let (cache, queues, doubt, round_turn) = Default::default();
-        Ok(Arc::new(Member { link, holding, cache, queues, doubt, round_turn }))
+        let (leftovers, cache, queues, doubt, round_turn) = Default::default();
+        Ok(Arc::new(Member { link, holding, leftovers, cache, queues, doubt, round_turn }))
     }
 }

@@ -12,10 +12,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{Fields, Grant, Kind, Location, Records, Table, TableTerms};
+use super::{Fields, Grant, Kind, Location, Origin, Records, Table, TableTerms};
 use crate::quorum::{REPLICAS, VOUCH};
 use crate::{
-    Charter, Header, Item, Key, MemberTerms, Part, Timestamp, Value, Version, Violation, Write,
+    Charter, Header, Item, Key, Level, MemberTerms, Part, Timestamp, Value, Version, Violation,
+    Write,
 };
 
 const HONEST: i128 = REPLICAS as i128 - 1;
@@ -27,7 +28,8 @@ pub(super) fn table_terms(terms: &TableTerms) -> Vec<TableTerms> {
     let servant = |suffix: &str, kind| TableTerms {
         region: terms.region.clone(),
         group: terms.group.clone(),
-        read: [&terms.read[..], &terms.write[..]].concat(),
+        read: terms.read.clone(),
+        look_up: terms.write.clone(),
         ..TableTerms::new(&terms.pattern.replacen('/', suffix, 1), kind, &[])
     };
     if terms.credit.is_empty() {
@@ -131,6 +133,15 @@ pub struct CreditLine {
 }
 
 impl Location<'_> {
+    /// Whether replicas may vote for a part of `author`'s that has scanned this range. Below level 4, whoever may debit
+    /// an account passes for its rounds too, though no replica serves it that scan.
+    pub(crate) fn may_have_scanned(&self, author: &MemberTerms, level: Level) -> bool {
+        match self.table.origin == Origin::Credit && level < Level::FOURTH {
+            true => self.may_look_up(author),
+            false => self.may_read(author),
+        }
+    }
+
     /// If this is an account with a credit limit, that limit under `charter`.
     pub fn credit_line(&self, charter: &Charter) -> Option<CreditLine> {
         let hides_balance = self.table.declared.credit.as_ref()?.hides_balance;

@@ -13,7 +13,9 @@
 use std::cell::OnceCell;
 
 use super::fields::{Field, FieldType};
-use super::{Fields, Kind, Location, PSEUDONYM_MARK, Table, TableTerms, braced};
+use super::{
+    Fields, Kind, Location, PSEUDONYM_MARK, SHORTEST_PSEUDONYM, Table, TableTerms, braced,
+};
 use crate::{Charter, Key, ShardId, Timestamp, Violation, limits};
 
 /// The table of an index's rows. It has the same grants to read as the table that it serves.
@@ -124,6 +126,8 @@ pub struct Index {
     name: String,
     table: String,
     columns: Vec<Column>,
+    /// The places in a key of the segments that are pseudonyms.
+    pseudonyms: Vec<usize>,
     /// If its table is kept by region, the places in a key of the region and of the group.
     regional: Option<(usize, Vec<usize>)>,
 }
@@ -133,7 +137,8 @@ impl Index {
         let column = |name: &String| Column::named(name, table).expect("its terms were checked");
         let columns = rows.names[1..].iter().map(column).collect();
         let regional = table.region.map(|region| (region, table.group.clone()));
-        Index { name: rows.name.clone(), table: table.name.clone(), columns, regional }
+        let pseudonyms = table.pseudonyms.clone();
+        Index { name: rows.name.clone(), table: table.name.clone(), columns, pseudonyms, regional }
     }
 
     pub(super) fn row(&self, record: &Location, written: &Written, fields: Fields) -> Key {
@@ -163,6 +168,15 @@ impl Index {
             Column::Segment(_) | Column::Word(_) => ColumnType::Text,
             Column::Number(_) => ColumnType::Number,
             Column::Time => ColumnType::Time,
+        })
+    }
+
+    /// For each column in which one value can begin another, the fewest bytes that it can hold.
+    pub fn shortest_texts(&self) -> impl ExactSizeIterator<Item = Option<usize>> {
+        self.columns.iter().map(|column| match column {
+            Column::Segment(place) if self.pseudonyms.contains(place) => Some(SHORTEST_PSEUDONYM),
+            Column::Segment(_) | Column::Word(_) => Some(1),
+            Column::Number(_) | Column::Time => None,
         })
     }
 

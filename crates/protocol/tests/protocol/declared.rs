@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use ledgerline_protocol::{
-    Charter, Contents, Cover, CreditRound, Draft, Entry, Header, Item, Key, KeyRange, MemberId,
-    Part, ShardId, Shared, Stamp, Steps, Submission, TableTerms, Target, Terms, Transfer, Version,
-    Violation, Write, limits,
+    Charter, Contents, Cover, CreditRound, Digest, Draft, Entry, Header, Item, Key, KeyRange,
+    Level, MemberId, Part, Scan, ShardId, Shared, Stamp, Steps, Submission, TableTerms, Target,
+    Terms, Transfer, Version, Violation, Write, limits,
 };
 use ledgerline_samples::{TS, terms};
 
@@ -424,5 +424,36 @@ fn a_mistake_is_refused_with_its_line() {
         let line = TABLES[..TABLES.find(right).unwrap()].matches('\n').count() + 1;
         let error = founded_on(&TABLES.replacen(right, wrong, 1)).unwrap_err();
         assert!(error.starts_with(&format!("line {line}: ")) && error.contains(why), "{error}");
+    }
+}
+
+#[test]
+fn what_serves_a_table_can_be_listed_by_no_one_who_may_not_list_that() {
+    let tables = r#"[[tables]]
+        pattern = "wallet/{member}/{customer}"
+        kind = "counter"
+        group = ["member"]
+        read = ["{member}"]
+        look_up = ["hospital"]
+        write = ["{member}", "hospital"]
+        credit = { insurer = 0 }"#;
+    for level in [Level::THIRD, Level::FOURTH] {
+        let tables = TableTerms::from_toml(tables).unwrap();
+        let charter = Charter::new(Terms { tables, level, ..terms() }).unwrap();
+        let till = charter.terms().members.iter().position(|it| it.role == "hospital").unwrap();
+        for (member, may_list) in [(MemberId(0), true), (MemberId(till as u16), false)] {
+            let terms = charter.member(member);
+            for table in ["wallet", "wallet.round", "wallet.debits"] {
+                let key = format!("{table}/m0/ada");
+                assert!(charter.locate(&key.as_str().into()).unwrap().may_look_up(terms));
+                assert_eq!(charter.scope(table).unwrap().shows(&key, terms), may_list);
+            }
+            let range = KeyRange::prefix("wallet.round/m0/");
+            let read = Target::Range { range: range.clone().into(), limit: 1 };
+            assert_eq!(read.locate(&charter, Some(terms)).unwrap().1, may_list);
+            let scans = vec![Scan { range, version: Digest::default() }];
+            let guess = built(&Draft { scans, ..Draft::default() }, &charter, member);
+            assert_eq!(guess.check(&charter).is_ok(), may_list || level == Level::THIRD);
+        }
     }
 }

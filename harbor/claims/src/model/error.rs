@@ -131,6 +131,9 @@ pub enum Error {
     IdentifierReused,
     #[error("not saved: {0}")]
     Refused(String),
+    /// A fault of what was sent, which was found without reading any record.
+    #[error("not saved: {0}")]
+    Flawed(String),
     #[error("not saved: it could mean more than one claim")]
     Ambiguous,
     #[error(

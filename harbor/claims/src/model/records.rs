@@ -197,7 +197,8 @@ pub struct Claim {
     pub is_namesake: bool,
     /// Whether its hospital has billed another insurer, in the same place, for what may be the same care.
     pub has_rival: bool,
-    /// Whether it only copies the version before it, because the claim to an earlier plan has been taken back.
+    /// Whether it only stands for the version before it, because the claim to an earlier plan has been taken back.
+    /// It is stored without that version's body, so that it outlasts no erasure of it.
     pub is_reopened: bool,
     /// Whether an earlier release found it to rest on a ruling that had been overtaken.
     pub is_outdated: bool,
@@ -246,6 +247,10 @@ impl Claim {
     }
 
     fn details(&self) -> String {
+        if self.is_reopened {
+            let Claim { is_namesake, is_reopened, typed_at, .. } = *self;
+            return Details { is_namesake, is_reopened, typed_at, ..Details::default() }.to_json();
+        }
         let is_bare = |line: &Line| line.modifiers.is_empty() && line.date.is_none();
         let (reference, mark, typed_at) =
             (self.reference.clone(), self.mark.clone(), self.typed_at);
@@ -266,7 +271,13 @@ impl Claim {
             mark,
             typed_at,
         };
-        serde_json::to_string(&details).expect("it has no maps")
+        details.to_json()
+    }
+}
+
+impl Details {
+    fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("it has no maps")
     }
 }
 
@@ -284,7 +295,7 @@ impl Record for Claim {
             self.optional_fields(),
             self.details(),
         );
-        value(head, document)
+        value(head, if self.is_reopened { &[] } else { document })
     }
 
     /// No rule checks the details, so a claim is still a claim without them.

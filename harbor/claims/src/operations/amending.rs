@@ -258,6 +258,7 @@ fn reopen_after<'a>(
 }
 
 async fn reopen(transaction: &Transaction, version: &Version) -> Result<Vec<String>, Error> {
+    version.claim.record.require_not_lost()?;
     let Claim { lines, place, reference, mark, typed_at, document, .. } =
         version.claim.record.clone();
     // It keeps its place among the hospital's entries.

@@ -152,7 +152,7 @@ impl Bill {
     /// The claim that it replaces or voids.
     async fn target(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Target, Error> {
         if ids.is_empty() {
-            return Err(Error::Refused(UNNUMBERED.into()));
+            return Err(Error::Flawed(UNNUMBERED.into()));
         }
         let entry = self.submit.draft();
         let (found, named) = try_join!(
@@ -515,7 +515,7 @@ impl Operation for Bill {
             (Purpose::Void(_), Some(it)) if it.replaced_by().is_some() => Err(Error::Superseded),
             (Purpose::Void(ids), _) => self.void(transaction, ids).await,
             (_, Some(version)) => return Ok(repeat_of(version.id)),
-            _ if let Some(why) = &self.refusal => Err(Error::Refused(why.clone())),
+            _ if let Some(why) = &self.refusal => Err(Error::Flawed(why.clone())),
             (Purpose::Original, None) => self.submit(transaction).await,
             (Purpose::Replace(ids), None) => self.replace(transaction, ids).await,
         }?;

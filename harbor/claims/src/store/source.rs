@@ -6,7 +6,7 @@ use ledgerline_client::secrecy::Locked;
 use ledgerline_client::{Charter, Entry, Key, Snapshot, Transaction, Value, Vault};
 
 use crate::model::days::to_the_second;
-use crate::{Claim, ClaimId, Error, Record, opened};
+use crate::{Claim, ClaimId, Error, Line, Record, opened};
 
 /// A record, and the timestamp of the transaction that wrote it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -113,6 +113,7 @@ pub(crate) async fn find_opened<R: Record>(
     Ok(Some((Dated { at, record: R::from_value(&value).ok_or(Error::Malformed(R::NAME))? }, why)))
 }
 
+/// One that has been reopened comes with the body of the version that it stands for.
 pub(crate) async fn opened_claim(
     source: &impl Source,
     id: &ClaimId,
@@ -120,7 +121,25 @@ pub(crate) async fn opened_claim(
     let found = find_opened::<Claim>(source, id.claim_key()).await?;
     let (mut claim, why) = found.ok_or(Error::Missing(Claim::NAME))?;
     claim.record.unopened = why.or(claim.record.unopened);
+    if let Some(earlier) = claim.record.replaces.filter(|_| claim.record.is_reopened) {
+        let earlier = Box::pin(opened_claim(source, &id.numbered(earlier))).await?;
+        claim.record.take_body_of(earlier.record);
+    }
     Ok(claim)
+}
+
+impl Claim {
+    /// Earlier releases stored a copy of the body, which is kept if the `earlier` one does not open.
+    fn take_body_of(&mut self, earlier: Claim) {
+        let Claim { lines, reference, mark, document, unopened, .. } = earlier;
+        let stated = |it: &Line| (it.procedure.clone(), it.units, it.billed);
+        if unopened.is_some() {
+            self.unopened = unopened.filter(|_| self.reference.is_none());
+        } else if lines.iter().map(stated).eq(self.lines.iter().map(stated)) {
+            (self.lines, self.reference, self.mark, self.document) =
+                (lines, reference, mark, document);
+        }
+    }
 }
 
 /// The [`lineage`] of a claim, with their bodies.

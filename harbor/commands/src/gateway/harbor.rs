@@ -27,6 +27,8 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::discretion::without_stored_facts;
+
 const PAGE: usize = 1_000;
 
 pub const TO_KNOW_MORE: &str = "The details need the scope ledgerline.read";
@@ -95,6 +97,7 @@ pub fn problem(error: Error) -> Problem {
         | Error::Revived
         | Error::Remapped => ProblemType::Conflict,
         Error::Refused(_)
+        | Error::Flawed(_)
         | Error::OthersRemittance
         | Error::Period(_)
         | Error::Lines
@@ -136,29 +139,6 @@ pub fn problem(error: Error) -> Problem {
         kind,
         discreet.map_or_else(|| error.to_string(), |it| format!("{it}. {TO_KNOW_MORE}")),
     )
-}
-
-/// What to say in place of an error that quotes a record.
-fn without_stored_facts(error: &Error) -> Option<&'static str> {
-    Some(match error {
-        Error::WrongStage { .. } | Error::Voided | Error::ClaimDenied => {
-            "the claim is at another stage than this needs"
-        }
-        Error::Refundable(_) => "a refund must be above 0, and at most what is left of the payment",
-        Error::OtherOffer(_) => "that is not the latest offer",
-        Error::NoFee(_) | Error::NoOffer(_) | Error::TwoOffers(_) => {
-            "no one offer has fees for all of the claim's procedures and days"
-        }
-        Error::Place { .. } | Error::NoLeft(_) => "the claim does not fit the plan's place",
-        Error::Unfounded { .. } => "not saved: it does not agree with the claim that it follows",
-        Error::DenialPassedOn { .. } => "not saved: another claim bills some of the same care",
-        Error::Document(_) => "not priced, since its document did not follow its format",
-        Error::InDoubt { .. } => "not saved, since the ruling is in doubt",
-        Error::BilledTwice(_) | Error::PlaceTaken(_) => {
-            "not saved: another claim bills some of the same care"
-        }
-        _ => return None,
-    })
 }
 
 pub fn claim_id(key: &str) -> Result<ClaimId, Problem> {
