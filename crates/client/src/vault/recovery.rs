@@ -54,6 +54,13 @@ impl<'a> Vault<'a> {
         let secrets = || keyring.secrets.iter().chain([&self.client.holding().identity]);
         let mut files = self.former_keys().await?;
         files.push(self.identity());
+        // A reload may have left no record of earlier key files, but a member's list of keys begins with a file's.
+        if was_loaded(self.client.charter())
+            && let Some(oldest) = self.published(self.member()).await?.generations.first()
+            && !files.contains(&oldest.key)
+        {
+            files.insert(0, oldest.key);
+        }
         let file_of = |key: &PrivateKey| {
             let secret = secrets().find(|it| Names::of(it).private.as_ref() == Some(key))?;
             Some(secret.public()).filter(|it| files.contains(it))
@@ -83,9 +90,10 @@ impl<'a> Vault<'a> {
     ) -> Result<(), Error> {
         let secrets = Vec::from_iter(self.secrets_at_hand(draft).chain(old).cloned());
         let noted = draft.history.last_with_digest_keys().cloned();
+        let may_be_made_up = self.may_have_made_up_digest_key(draft.before.keyring()).await?;
         let first = match self.first_key().await? {
             Some(first) => secrets.iter().find(|it| it.public() == first),
-            None if noted.is_some() => None,
+            None if noted.is_some() && !may_be_made_up => None,
             // Nothing on the ledger says which file was the first, so the member does.
             None => {
                 if draft.before.keyring().lasting.is_none() && !old.is_empty() {

@@ -15,10 +15,10 @@ use crate::common::TestCluster;
 use crate::common::changes::amend;
 use crate::exchange::{harbor_plan, save, write};
 
-const NO_DIGEST_KEY: &str = "knows its earlier requests is lost";
+pub(super) const NO_DIGEST_KEY: &str = "knows its earlier requests is lost";
 const NO_PSEUDONYM_KEY: &str = "pseudonyms is lost";
 
-fn payment(invoice: u8) -> String {
+pub(super) fn payment(invoice: u8) -> String {
     format!("txn add account/m0 -500 add account/m7 500 --idempotency-key invoice-{invoice}")
 }
 

@@ -8,7 +8,7 @@ use ledgerline_commands::loading::open_for_loading;
 use ledgerline_harbor::{ClaimId, Line, Submit, tables};
 use ledgerline_protocol::SecretKey;
 
-use super::losses::make_up_keys;
+use super::losses::{NO_DIGEST_KEY, make_up_keys, payment};
 use super::{
     SETTLE, bill, busy_desk, give_back, give_back_in_doubt, key_path, opened, replace_keys,
     without_keyrings,
@@ -104,6 +104,23 @@ async fn a_plan_that_ended_under_only_one_key_of_pseudonyms_pays_nothing() {
     new.refuses("claim adjudicate claim/r0/W1001/m7/m0/1", "enrol the patient again");
     new.said("claim enrol r0 W1001");
     bill(&new, "W1001/m7/m0/2", SETTLE);
+}
+
+/// The exports of the releases of the first level had no record of former key files.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_made_up_digest_key_does_not_pass_for_true_after_a_reload_with_no_record_of_the_first() {
+    let old = without_keyrings(Desk::open());
+    old.said(&payment(1));
+    make_up_keys(&old).await;
+    let rows = export(&old);
+    let rows = rows.split_inclusive('\n').filter(|it| !it.contains("/first-key"));
+    let new = load(&old, rows.collect()).await;
+    new.refuses(&payment(1), NO_DIGEST_KEY);
+    new.said("keys rotate");
+    new.refuses(&payment(1), NO_DIGEST_KEY);
+    new.said(&format!("keys rotate --may-reopen --old-key {}", key_path(&old, "m0.old").display()));
+    assert!((1..=2).all(|invoice| new.said(&payment(invoice)).contains("Already saved")));
+    assert_eq!(new.balance(), 1000);
 }
 
 #[tokio::test(flavor = "multi_thread")]
