@@ -34,6 +34,9 @@ pub trait Application: Sync {
 
     // Exports.
 
+    /// Whether these terms have its tables, and not others of the same names. Only then is it asked to annotate.
+    fn has_tables(&self, terms: &Terms) -> bool;
+
     /// A row to export just after this record, for what its loading would lose.
     fn annotation(
         &self,

@@ -1,5 +1,6 @@
 //! `ledgerline backup`: taking, checking and restoring copies of a replica's store.
 
+mod chain;
 mod export;
 mod lost_requests;
 mod opening;
@@ -18,7 +19,6 @@ use ledgerline_storage::{Backup, BackupError, Rereading, RocksStore, Transfer, U
 use ledgerline_transport::read_charter;
 
 use self::opening::{open, require_level};
-pub(crate) use self::rows::is_internal;
 use crate::application::Application;
 use crate::charter::time;
 use crate::output::say;
@@ -80,7 +80,7 @@ pub fn run(arguments: Arguments, application: &dyn Application) -> anyhow::Resul
         }
         Arguments::Check { backup, charter, against } => {
             let backup = open(&backup)?;
-            check_rows(&backup, against.as_deref(), &Arc::new(read_charter(charter)?))?;
+            check_rows(&backup, against.as_deref(), Arc::new(read_charter(charter)?))?;
             // Last, since the rows of a backup that fails only this can still be rescued.
             let name = backup.path().display();
             let checked = backup.check_files().and_then(|()| backup.owner());
@@ -138,17 +138,14 @@ fn take(data: &Path, series: &Path, max_age: Duration, rereading: Rereading) -> 
     Ok(())
 }
 
-fn check_rows(
-    backup: &Backup,
-    against: Option<&Path>,
-    charter: &Arc<Charter>,
-) -> anyhow::Result<()> {
-    let copy = check(backup, charter)?;
+fn check_rows(backup: &Backup, against: Option<&Path>, given: Arc<Charter>) -> anyhow::Result<()> {
+    let (copy, charter) = check(backup, given)?;
     let Some(other) = against else {
         return Ok(say("Values were not checked. To check them, use --against.")?);
     };
     let other = open(other)?;
-    let Compared { same, changed } = copy.compare(&check(&other, charter)?, charter)?;
+    let (others, charter) = check(&other, charter)?;
+    let Compared { same, changed } = copy.compare(&others, &charter)?;
     // A child's seat starts on a copy of its parent's.
     let [ours, theirs] = [backup.owner()?, other.owner()?].map(|it| it.replica);
     ensure!(
@@ -158,8 +155,11 @@ fn check_rows(
     Ok(say(format!("The two agree on {same} keys, and {changed} have changed between them."))?)
 }
 
-fn check(backup: &Backup, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<RocksStore>> {
-    check_seals(backup, charter).inspect_err(|error| {
+/// A backup's contents, and the chain that they were checked by.
+type Sound = (SealedCopy<RocksStore>, Arc<Charter>);
+
+fn check(backup: &Backup, given: Arc<Charter>) -> anyhow::Result<Sound> {
+    check_seals(backup, given).inspect_err(|error| {
         if matches!(error.downcast_ref(), Some(Flaw::Store(_)))
             || matches!(error.downcast_ref(), Some(BackupError::Flaw(Flaw::Store(_))))
         {
@@ -168,11 +168,12 @@ fn check(backup: &Backup, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<R
     })
 }
 
-fn check_seals(backup: &Backup, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<RocksStore>> {
+fn check_seals(backup: &Backup, given: Arc<Charter>) -> anyhow::Result<Sound> {
     let name = backup.path().display();
     let failed = || format!("{name} fails its check");
     let copy = backup.contents().with_context(failed)?;
-    rows::require_every_split(charter, |key: &Key| copy.entry(key)).with_context(failed)?;
+    let charter = chain::of(backup, given, copy.report().shard, |key: &Key| copy.entry(key))
+        .with_context(|| format!("{name} cannot be checked"))?;
     let Checked { seals, transactions, keys, keys_under_seals, keys_after_seals } =
         copy.check(&mut Verifier::new(charter.clone(), rand::random())).with_context(failed)?;
     let Report { shard, epoch, .. } = copy.report();
@@ -182,5 +183,5 @@ fn check_seals(backup: &Backup, charter: &Arc<Charter>) -> anyhow::Result<Sealed
     say(format!(
         "  Of {keys} keys, {keys_under_seals} were last written under them, and {keys_after_seals} since."
     ))?;
-    Ok(copy)
+    Ok((copy, charter))
 }

@@ -28,14 +28,11 @@ pub fn open_for_loading(table: &mut TableTerms, roles: &[String], loaders: &[&st
     }
 }
 
-/// Whether `member` is a loader, and every table has been [opened](open_for_loading).
+/// Whether this version is open for loading, and `member` is a loader.
 pub fn is_loading(charter: &Charter, member: MemberId) -> bool {
-    let has_loader = |grants: &[String]| grants.last().is_some_and(|it| it == LOADER);
-    let is_open = |table: &TableTerms| {
-        let is_public = !table.kind.is_counter() && table.read.iter().any(|it| it == "anyone");
-        let is_seen = is_public || has_loader(&table.read) || has_loader(&table.look_up);
-        has_loader(&table.write) && is_seen && (table.rules.is_empty() || !table.credit.is_empty())
-    };
+    charter.is_loading() && has_loaders_role(charter, member)
+}
+
+pub(crate) fn has_loaders_role(charter: &Charter, member: MemberId) -> bool {
     charter.in_good_standing(member).is_some_and(|it| it.role == LOADER)
-        && charter.terms().tables.iter().all(is_open)
 }

@@ -4,6 +4,7 @@ mod births;
 mod chain;
 mod checking;
 mod level;
+mod loading;
 mod placing;
 mod retention;
 mod splits;
@@ -37,7 +38,8 @@ pub struct Charter {
     rekeyed_at: Timestamp,
     /// For each replica, in order.
     seated: Vec<Seated>,
-    origin: Option<Box<(Arc<Charter>, Amendment)>>,
+    /// The version before, and the link from it unless this one was [recorded](Self::with_record).
+    origin: Option<Box<(Arc<Charter>, Option<Amendment>)>>,
     tables: Vec<Table>,
     table_ids: HashMap<String, TableId>,
     shards: Vec<ShardId>,

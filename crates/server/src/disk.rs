@@ -26,7 +26,7 @@ pub fn longest_chain(
     let kept = path.exists().then(|| unless_damaged(read_charter(&path)));
     let (begun, is_kept) = match kept.transpose().map_err(ServerError::KeptCharter)?.flatten() {
         Some(kept) if kept.extends(&given) => (Arc::new(kept), true),
-        // We never write one with no link, so it has been cut short.
+        // The founding terms of our consortium are those that were given, so it has been cut short.
         Some(kept) if !given.extends(&kept) && links_of(&kept) == 0 => {
             tracing::warn!(path = %path.display(), "{DAMAGED}");
             (given, false)
@@ -150,13 +150,25 @@ impl Disk {
     pub fn keep_charter(&self, charter: &Charter, kept: usize) -> Result<(), ServerError> {
         self.0.keep_level(charter.level())?;
         let new = Vec::from_iter(charter.chain().take(links_of(charter) - kept));
-        if kept == 0 && !new.is_empty() {
+        if links_of(charter) == 0 {
+            self.keep_founding_terms(&charter.to_toml());
+        } else if kept == 0 {
             return Ok(self.0.keep_charter(&charter.to_toml())?);
         }
         for link in new.into_iter().rev() {
             self.0.keep_charter_link(link.version(), &link.last_link_to_toml())?;
         }
         Ok(())
+    }
+
+    /// Only backups need them, so a full disk must not keep the replica from starting.
+    fn keep_founding_terms(&self, text: &str) {
+        let kept = fs::read_to_string(DataFolder::charter_in(self.0.path()));
+        if !kept.is_ok_and(|it| it == text)
+            && let Err(error) = self.0.keep_charter(text)
+        {
+            tracing::warn!(%error, "its backups will have no charter");
+        }
     }
 
     /// Lets backups be taken in the replica's name, and drops a restored store that was not. That

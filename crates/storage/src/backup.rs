@@ -5,9 +5,9 @@
 //! no part in making them. `journal/backup-and-audit.md` has the alternatives.
 
 mod readings;
+mod series;
 mod taking;
 
-use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -19,6 +19,7 @@ use ledgerline_replica::{Flaw, SealedCopy};
 
 use self::readings::Readings;
 pub use self::readings::{Rereading, Unread};
+use self::series::{backups_in, newest_in};
 use self::taking::Taking;
 use crate::directory::FROZEN;
 use crate::store::space;
@@ -210,7 +211,7 @@ impl Backup {
 
 /// Any of them may become the newest, when others are deleted.
 fn suspect_all_in(series: &Path) -> Result<()> {
-    backups_in(series)?.values().try_for_each(|it| Readings::discard_from(it).map_err(at(it)))
+    backups_in(series)?.iter().try_for_each(|it| Readings::discard_from(it).map_err(at(it)))
 }
 
 /// A volume cannot be replaced, so it takes the files one by one. If that is cut short, they do not match the inventory.
@@ -247,16 +248,6 @@ fn remove(path: &Path) -> Result<()> {
 
 fn paths_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
     fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
-}
-
-/// By their epochs.
-fn backups_in(series: &Path) -> Result<BTreeMap<u64, PathBuf>> {
-    let with_epoch = |path: PathBuf| Some((path.file_name()?.to_str()?.parse().ok()?, path));
-    Ok(paths_in(series).map_err(at(series))?.into_iter().filter_map(with_epoch).collect())
-}
-
-fn newest_in(series: &Path) -> Result<Option<PathBuf>> {
-    Ok(backups_in(series)?.into_values().next_back())
 }
 
 fn is_data_file(path: &Path) -> bool {

@@ -321,6 +321,20 @@ impl DataFolder {
         self.keep(&format!("{LINK_PREFIX}{version}.toml"), text)
     }
 
+    /// For a backup, whose rows say nothing of the founding terms. What cannot be read is left out, since the store
+    /// must be saved in any case, and an operator's own file can make up for it.
+    pub(crate) fn copy_charter_of(&self, data: &DataFolder) -> Result<(), FolderError> {
+        let links = DataFolder::charter_links_in(&data.path).map_err(data.unusable())?;
+        if let Ok(text) = fs::read_to_string(DataFolder::charter_in(&data.path)) {
+            self.keep_charter(&text)?;
+        }
+        for (version, link) in links {
+            fs::read_to_string(link)
+                .map_or(Ok(()), |text| self.keep_charter_link(version, &text))?;
+        }
+        Ok(())
+    }
+
     fn keep(&self, name: &str, text: &str) -> Result<(), FolderError> {
         directory::replace_file(&self.path, name, text.as_bytes())
             .map_err(|error| FolderError::Unusable(self.path.clone(), error))

@@ -9,7 +9,7 @@ use ledgerline_commands::application::{Answer, Application, Choices, Exported, R
 use ledgerline_commands::output::printable;
 use ledgerline_harbor::{
     Dated, Error, HOSPITAL, Hold, INSURER, Split, admit_auditors, check_recovery, check_seats,
-    claims_tables, give_back, hospital_seats, origin, stored_key, traces,
+    claims_tables, give_back, has_tables, hospital_seats, origin, stored_key, traces,
 };
 use ledgerline_protocol::{Charter, Entry, Key, TableTerms, Terms, Timestamp, Value};
 
@@ -42,6 +42,10 @@ impl Application for Harbor {
 
     fn open_with(&self, secret: &Secret, key: &Key, value: &[u8]) -> Option<Vec<u8>> {
         Split::of(key, value).open_with(secret)
+    }
+
+    fn has_tables(&self, terms: &Terms) -> bool {
+        has_tables(terms)
     }
 
     fn annotation(

@@ -1,5 +1,6 @@
 //! `ledgerline backup`, of a replica that is running under load.
 
+mod charters;
 mod costs;
 mod losing;
 mod reloading;
@@ -255,6 +256,38 @@ fn a_backup_with_any_file_damaged_is_neither_restored_nor_exported() {
     fs::remove_file(inventory).unwrap();
     assert_fails_with(&export(), "its inventory is lost or damaged");
     assert_eq!(printed_by(&ledgerline(["backup", "export", text(&backup), "--damaged"])), whole);
+}
+
+#[test]
+fn the_newest_backup_is_told_by_its_seal_whatever_the_folders_are_called() {
+    let (cluster, owner) = (TestCluster::start(&Plan::default()), replica(0, 0));
+    let series = series(&cluster, owner);
+    let [mut older, mut newer] = [(); 2].map(|()| {
+        cluster.wait_until_sealed();
+        take(&cluster, owner).path
+    });
+    let names = [&older, &newer].map(|it| it.file_name().unwrap().to_str().unwrap().to_owned());
+    let rename = |path: &mut PathBuf, name: &str| {
+        fs::rename(&path, series.join(name)).unwrap();
+        *path = series.join(name);
+    };
+    fs::create_dir(series.join("2027")).unwrap();
+    for name in ["kept", "7", &names[1]] {
+        rename(&mut newer, name);
+        for name in ["20270110", "202701101530", "2027-01-10", &names[0]] {
+            rename(&mut older, name);
+            assert_eq!(Backup::open(&series).unwrap().path(), newer);
+        }
+    }
+
+    // One that has lost the end of its manifest shows an older seal, and must not be passed over for that.
+    let mut files = files_in(&newer.join("store")).into_iter();
+    let manifest = files.find(|it| text(it).contains("/MANIFEST-")).unwrap();
+    let sound = fs::read(&manifest).unwrap();
+    for length in (0..sound.len()).step_by(50) {
+        fs::write(&manifest, &sound[..length]).unwrap();
+        assert_eq!(Backup::open(&series).unwrap().path(), newer);
+    }
 }
 
 /// Changes a byte of a store's oldest table.

@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
-use ledgerline_protocol::{Charter, Entry, IDEMPOTENCY_TABLE, Key, LOADER};
+use ledgerline_protocol::{Charter, Entry, IDEMPOTENCY_TABLE, Key};
 
-use super::holding::is_loading;
 use super::member::Member;
 use super::options::Options;
 use super::twins::Doubt;
@@ -22,11 +21,6 @@ fn release_of(member: &str, charter: &Charter) -> Key {
     format!("{IDEMPOTENCY_TABLE}/{member}/settled-{consortium}").into()
 }
 
-pub(super) fn has_had_loader(charter: &Charter) -> bool {
-    let founding = charter.chain().last();
-    founding.is_some_and(|it| it.terms().members.iter().any(|it| it.role == LOADER))
-}
-
 impl Member {
     /// Fails if a request that is not known may yet be a repeat.
     pub fn rule_out_doubt(
@@ -37,11 +31,10 @@ impl Member {
         let least = Some(if deletes { Doubt::Deletes } else { Doubt::All });
         Box::pin(async move {
             let (charter, known) = (self.link.charter(), *self.doubt.lock());
-            if !has_had_loader(charter) || known.is_some_and(|doubt| doubt < least) {
+            if !charter.was_loaded() || known.is_some_and(|doubt| doubt < least) {
                 return Ok(());
             }
-            let in_force = charter.at(self.link.now());
-            let is_loaded = !in_force.terms().loading && !is_loading(in_force);
+            let is_loaded = !charter.at(self.link.now()).is_loading();
             let release = release_of(self.link.name(), charter);
             let doubt = self.read_doubt(&release, timeout).await?;
             if is_loaded {

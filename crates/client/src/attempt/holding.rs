@@ -27,11 +27,7 @@ pub(crate) fn was_loaded(charter: &Charter) -> bool {
 }
 
 pub(crate) fn is_loading(version: &Charter) -> bool {
-    version
-        .terms()
-        .tables
-        .iter()
-        .any(|table| table.name() == CIPHER_KEYS && table.write != ["{member}"])
+    version.is_loading() && has_table(version, CIPHER_KEYS)
 }
 
 pub(crate) fn has_table(charter: &Charter, name: &str) -> bool {

@@ -6,7 +6,6 @@ use futures::future::join_all;
 use ledgerline_protocol::{Entry, Key, Proof, Reason, Stamp, Verified};
 
 use super::batching::make_room;
-use super::doubt::has_had_loader;
 use super::holding::is_loading;
 use super::idempotency::loaded_mark;
 use super::read_write_set::ReadWriteSet;
@@ -152,7 +151,7 @@ impl Run<'_> {
     async fn proof_of_request(&self, record: &Key, stamp: Stamp) -> Option<Verified<Proof>> {
         let (deadline, mark) = (self.retry.deadlines.outcome, loaded_mark(record.as_str())?);
         let reading = Reading { deadline, ..self.reading() };
-        if has_had_loader(self.link.charter())
+        if self.link.charter().was_loaded()
             && (is_loading(self.link.charter().at(stamp.ts))
                 || self.link.read_entry(mark, &reading).await != Ok(Entry::Absent))
         {

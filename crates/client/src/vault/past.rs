@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{Charter, IDEMPOTENCY_TABLE, Key, LOADER, Timestamp, Value};
+use ledgerline_protocol::{Charter, IDEMPOTENCY_TABLE, Key, Timestamp, Value};
 use ledgerline_secrecy::CipherKey;
 
 use super::{Vault, key_files_of};
@@ -44,7 +44,7 @@ pub fn past_records(charter: &Charter) -> BTreeMap<Key, Value> {
     let (mut records, roles) = (BTreeMap::new(), Vec::from_iter(former_roles(charter)));
     let lines = roles.iter().map(|it| format!("{} {} {}\n", it.member, it.role, it.until.0));
     let lines = String::from_iter(lines);
-    for member in charter.terms().members.iter().filter(|it| it.role != LOADER) {
+    for member in &charter.terms().members {
         if let [former @ .., _] = &key_files_of(charter, &member.name)[..]
             && !former.is_empty()
         {

@@ -2,15 +2,17 @@
 
 use std::env;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{bail, ensure};
 use ledgerline_protocol::{Epoch, Key, Report, ShardId, Terms};
 use ledgerline_storage::BackupError;
 use ledgerline_transport::read_charter;
 
+use super::chain;
 use super::lost_requests::LostRequests;
 use super::reconcile::Reconciling;
-use super::rows::{Rows, newest_terms, require_every_split};
+use super::rows::Rows;
 use crate::application::Application;
 use crate::charter::time;
 
@@ -21,7 +23,7 @@ pub struct Exporting {
     /// For a backup from before a split: write only the keys that this half has now.
     #[arg(long, value_name = "SHARD", requires = "charter")]
     half: Option<u16>,
-    /// The consortium's newest charter, which shows whether the shard has been split since the backup.
+    /// The consortium's newest charter, which shows what has changed since the backup.
     #[arg(long, value_name = "FILE", env = "LEDGERLINE_CHARTER")]
     charter: Option<PathBuf>,
     /// Export what can still be read of a backup that fails its inventory. That may be an older state.
@@ -53,54 +55,43 @@ pub fn export(
     let shard = half.map_or(owner.replica.shard, ShardId);
     // The environment may name any consortium's, which matters only if a charter is needed.
     let is_needed = half.is_some() || reconciling.is_asked();
-    let charter = match charter {
-        Some(path)
-            if !is_needed && env::var_os("LEDGERLINE_CHARTER").is_some_and(|it| it == path) =>
-        {
-            read_charter(path).ok().filter(|it| it.consortium() == owner.consortium)
-        }
-        path => path.map(read_charter).transpose()?,
+    let may_be_foreign = |path: &PathBuf| {
+        !is_needed && env::var_os("LEDGERLINE_CHARTER").is_some_and(|it| it == *path)
     };
-    if let Some(charter) = &charter {
-        ensure!(
-            owner.consortium == charter.consortium(),
-            "it is of another consortium than --charter"
-        );
-        if is_needed {
-            require_every_split(charter, look_up)?;
+    let given = match (charter.as_ref().map(read_charter).transpose()?, &charter) {
+        (Some(given), Some(path))
+            if given.consortium() == owner.consortium || !may_be_foreign(path) =>
+        {
+            given
         }
-        ensure!(
-            half.is_none()
-                || charter.last_split(shard).is_some() && charter.sealer(shard, epoch) == sealer,
+        _ => chain::kept_in(&folder)?,
+    };
+    let charter = chain::of(&folder, Arc::new(given), owner.replica.shard, look_up)?;
+    match half {
+        Some(_) => ensure!(
+            charter.last_split(shard).is_some() && charter.sealer(shard, epoch) == sealer,
             "by this charter, shard {} is no half of what shard {} was at epoch {epoch}",
             shard.0,
             sealer.0
-        );
+        ),
+        None => require_unsplit(charter.terms(), shard, epoch)?,
     }
-    let known =
-        newest_terms(look_up)?.into_iter().chain(charter.as_ref().map(|it| it.terms().clone()));
-    let terms = known.max_by_key(|terms| terms.version);
-    if let (Some(terms), None) = (&terms, half) {
-        require_unsplit(terms, shard, epoch)?;
-    }
-    let owned = terms.map(|terms| terms.owned_by(shard)).transpose()?;
 
     let mut requests = LostRequests::default();
-    if let Some(charter) = &charter
-        && let Some(mut list) = reconciling.begin(charter, shard, copy.oldest())?
-    {
+    if let Some(mut list) = reconciling.begin(&charter, shard, copy.oldest())? {
         copy.visit_commits_after(list.whole_through(), |commits| list.note_commits(commits))?;
         requests = list.finish()?;
     }
-    let mut rows = Rows::new(application, look_up, charter.as_ref(), shard, requests);
-    rows.write_revocations(copy.revocations()?, copy.as_of())?;
-    copy.visit_entries(|key, entry| match owned.as_ref().is_none_or(|has| has(&key)) {
+    let mut rows = Rows::new(application, look_up, &charter, (&charter, shard), requests);
+    rows.write_revocations(copy.revocations()?)?;
+    let owned = charter.owned_by(shard);
+    copy.visit_entries(|key, entry| match owned.has(key.as_str()) {
         true => rows.write(&key, entry),
         false => Ok(()),
     })?;
     rows.finish()?;
     eprintln!("Exported shard {} as of epoch {epoch}, to {}.", shard.0, time(copy.as_of()));
-    if let Some(charter) = charter.filter(|_| half.is_some()) {
+    if half.is_some() {
         for other in
             charter.shards().filter(|it| *it != shard && charter.sealer(*it, epoch) == sealer)
         {

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use super::lost_requests::LostRequests;
 use super::opening::create_private;
-use super::rows::{is_internal, write_line};
+use super::rows::write_line;
 use crate::charter::time;
 
 #[derive(clap::Args)]
@@ -46,6 +46,11 @@ pub struct List<'a> {
 impl Reconciling {
     pub fn is_asked(&self) -> bool {
         self.reconcile.is_some()
+    }
+
+    /// Whether a shard that it names is lost, so that its outcome may never be known.
+    pub fn needs_lost_shard(&self, header: &Header) -> bool {
+        header.shards().any(|it| self.lost.contains(&it.0))
     }
 
     /// For a history of `shard` that goes back to the epoch `oldest`.
@@ -173,7 +178,7 @@ impl<'a> List<'a> {
     fn lost_among<'k>(&self, keys: &'k [Key], writer: &Header) -> Vec<&'k str> {
         let is_lost = |key: &&Key| {
             let place = self.charter.locate(key).ok().filter(|it| !it.is_in(self.shard));
-            !is_internal(key) && place.is_some_and(|it| self.has_forgotten(it.shard, writer))
+            place.is_some_and(|it| !it.is_derived() && self.has_forgotten(it.shard, writer))
         };
         keys.iter().filter(is_lost).map(Key::as_str).collect()
     }

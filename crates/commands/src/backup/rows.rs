@@ -3,12 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, StdoutLock, Write};
 
-use anyhow::ensure;
+use anyhow::Context;
 use ledgerline_client::{past_records, twinned_record};
 use ledgerline_gateway::json::Contents;
-use ledgerline_protocol::{
-    Charter, Entry, Key, Proposal, Revocation, ShardId, Terms, Timestamp, Value, limits,
-};
+use ledgerline_protocol::{Charter, Entry, Key, Proposal, ShardId, Timestamp, Value, limits};
 use ledgerline_replica::{Flaw, Revocations};
 use serde_json::json;
 
@@ -22,31 +20,13 @@ pub trait LookUp: Fn(&Key) -> Result<Entry, Flaw> {}
 
 impl<F: Fn(&Key) -> Result<Entry, Flaw>> LookUp for F {}
 
-/// The data's own record of the last change to the charter.
-pub fn newest_terms(look_up: impl LookUp) -> Result<Option<Terms>, Flaw> {
-    let mut newest = None;
-    for version in 2.. {
-        let Entry::Record { value, .. } = look_up(&Proposal::key(version))? else { break };
-        newest = Some(Proposal::from_record(&value).ok_or(Flaw::Undecodable)?.1.terms);
-    }
-    Ok(newest)
-}
-
-/// A charter that lacks a split would give a shard another's keys.
-pub fn require_every_split(charter: &Charter, look_up: impl LookUp) -> anyhow::Result<()> {
-    let Some(Terms { splits, version, .. }) = newest_terms(look_up)? else { return Ok(()) };
-    ensure!(
-        splits.len() <= charter.terms().splits.len(),
-        "the charter is from before a split. Give --charter version {version}, or a later one"
-    );
-    Ok(())
-}
-
 pub struct Rows<'a, L> {
-    application: &'a dyn Application,
+    /// If the consortium has its tables.
+    application: Option<&'a dyn Application>,
     out: BufWriter<StdoutLock<'static>>,
     look_up: L,
-    charter: Option<&'a Charter>,
+    charter: &'a Charter,
+    placing: &'a Charter,
     /// What the rows themselves would not say, and is yet to be written in its place among them.
     added: BTreeMap<Key, Value>,
     requests: LostRequests,
@@ -55,32 +35,27 @@ pub struct Rows<'a, L> {
 }
 
 impl<'a, L: LookUp> Rows<'a, L> {
+    /// The `charter` is [the longest that is known](super::chain). `placing` is the version of it that says which keys
+    /// the `shard` has.
     pub fn new(
         application: &'a dyn Application,
         look_up: L,
-        charter: Option<&'a Charter>,
-        shard: ShardId,
+        charter: &'a Charter,
+        (placing, shard): (&'a Charter, ShardId),
         requests: LostRequests,
     ) -> Self {
-        let is_here =
-            |key: &Key| charter.is_some_and(|it| it.locate(key).is_ok_and(|at| at.shard == shard));
-        let added =
-            charter.into_iter().flat_map(past_records).filter(|(key, _)| is_here(key)).collect();
+        let application = application.has_tables(charter.terms()).then_some(application);
+        let mut added = past_records(charter);
+        added.retain(|key, _| placing.locate(key).is_ok_and(|at| at.shard == shard));
         let (out, with_old_text) = (BufWriter::new(io::stdout().lock()), BTreeSet::new());
-        Rows { application, out, look_up, charter, added, requests, with_old_text }
+        Rows { application, out, look_up, charter, placing, added, requests, with_old_text }
     }
 
-    /// These come first, so that a key is frozen again before any row is there for it to read. Replicas need not
-    /// hold the same of those whose keys were retired before `as_of`.
-    pub fn write_revocations(&mut self, held: Revocations, as_of: Timestamp) -> anyhow::Result<()> {
-        for revocation @ Revocation { key, .. } in held.0.into_values() {
-            let is_retired =
-                |it: &Charter| it.holder(&key).is_some() && it.member_from(as_of, &key).is_none();
-            if !self.charter.is_some_and(is_retired) {
-                write_line(&mut self.out, json!({ "revocation": revocation.to_text() }))?;
-            }
-        }
-        Ok(())
+    /// These come first, so that a key is frozen again before any row is there for it to read. Those of retired keys
+    /// are among them, since the new consortium may be founded on an outline that still has one.
+    pub fn write_revocations(&mut self, held: Revocations) -> anyhow::Result<()> {
+        let mut lines = held.0.into_values().map(|it| json!({ "revocation": it.to_text() }));
+        lines.try_for_each(|line| write_line(&mut self.out, line))
     }
 
     /// A total is text, since it has 128 bits.
@@ -94,11 +69,7 @@ impl<'a, L: LookUp> Rows<'a, L> {
         }
         let added = self.added.remove(key).filter(|it| it[..] != *marks::TORN.as_bytes());
         match entry {
-            _ if is_internal(key)
-                || self.application.is_annotation(key, &|it| self.entry(it))? =>
-            {
-                Ok(())
-            }
+            _ if self.is_left_out(key)? => Ok(()),
             Entry::Absent | Entry::Counter { total: 0, .. } => Ok(()),
             // An earlier loading knew of an earlier charter.
             Entry::Record { value, .. } if let Some(added) = added => self.write_record(
@@ -112,8 +83,9 @@ impl<'a, L: LookUp> Rows<'a, L> {
                     .into(),
             ),
             Entry::Record { stamp, value } if let Some(record) = twinned_record(key.as_str()) => {
-                let is_lost =
-                    self.charter.is_some_and(|it| self.requests.has_lost(it, &record, stamp.ts));
+                // Its shard may have been split, although this one's seals stopped before that.
+                let mut versions = [self.charter, self.placing].into_iter();
+                let is_lost = versions.any(|it| self.requests.has_lost(it, &record, stamp.ts));
                 if is_lost { self.write_record(&record, &value) } else { Ok(()) }
             }
             Entry::Record { stamp, value } if self.is_old_text(key, &value, stamp.ts) => {
@@ -126,8 +98,9 @@ impl<'a, L: LookUp> Rows<'a, L> {
             }
             Entry::Record { stamp, value } => {
                 self.write_record(key, &value)?;
+                let Some(application) = self.application else { return Ok(()) };
                 let annotation =
-                    self.application.annotation(key, &value, stamp.ts, &|it| self.entry(it))?;
+                    application.annotation(key, &value, stamp.ts, &|it| self.entry(it))?;
                 annotation.map_or(Ok(()), |(key, value)| self.write_record(&key, &value))
             }
             Entry::Counter { total, .. } => write_line(
@@ -154,9 +127,19 @@ impl<'a, L: LookUp> Rows<'a, L> {
     }
 
     fn is_old_text(&self, key: &Key, value: &Value, written: Timestamp) -> bool {
-        self.charter.is_some_and(|charter| {
-            charter.locate(key).is_ok_and(|at| at.is_body_only_by_age(value, written, charter))
-        })
+        let at = self.charter.locate(key);
+        at.is_ok_and(|at| at.is_body_only_by_age(value, written, self.charter))
+    }
+
+    /// No one may import a change of the charter, an index or the books of a credit limit.
+    fn is_left_out(&self, key: &Key) -> anyhow::Result<bool> {
+        if key.as_str().starts_with(Proposal::KEY_PREFIX) {
+            return Ok(true);
+        }
+        let is_derived = self.charter.names_derived_table(key.as_str());
+        let is_annotation = |it: &dyn Application| it.is_annotation(key, &|it| self.entry(it));
+        Ok(is_derived.context("it has a row of a table that the charter lacks")?
+            || self.application.map_or(Ok(false), is_annotation)?)
     }
 
     fn entry(&self, key: &Key) -> anyhow::Result<Entry> {
@@ -166,11 +149,6 @@ impl<'a, L: LookUp> Rows<'a, L> {
     fn write_record(&mut self, key: &Key, value: &Value) -> anyhow::Result<()> {
         write_line(&mut self.out, json!({ "key": key.as_str(), "value": Contents::from(value) }))
     }
-}
-
-/// Indexes, the books of credit limits and changes of the charter: no one may import those.
-pub fn is_internal(key: &Key) -> bool {
-    key.as_str().split('/').next().is_some_and(|table| table.contains(['.', '@']))
 }
 
 pub fn write_line(out: &mut impl Write, line: serde_json::Value) -> anyhow::Result<()> {

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use ledgerline_protocol::{Key, Verifier};
 use ledgerline_replica::{Salvage, SealedCopy, Tail, Tails};
-use ledgerline_server::longest_chain;
 use ledgerline_storage::{Backup, RocksStore};
 use ledgerline_transport::read_charter;
 
+use super::chain;
 use super::lost_requests::LostRequests;
 use super::opening::{create_private, open};
 use super::reconcile::Reconciling;
-use super::rows::{Rows, require_every_split};
+use super::rows::Rows;
 use crate::application::Application;
 use crate::output::count;
 
@@ -39,10 +39,8 @@ pub fn salvage(
     application: &dyn Application,
 ) -> anyhow::Result<()> {
     let (folder, given) = (open(&data)?, read_charter(charter)?);
-    ensure!(folder.owner()?.consortium == given.consortium(), "it is of another consortium");
-    let (charter, _) = longest_chain(folder.path(), Arc::new(given))?;
     let (shard, copy) = (folder.owner()?.replica.shard, folder.contents()?);
-    require_every_split(&charter, |key: &Key| copy.entry(key))?;
+    let charter = chain::of(&folder, Arc::new(given), shard, |key: &Key| copy.entry(key))?;
 
     let (mut tails, mut verifier) =
         (Tails::new(shard), Verifier::new(charter.clone(), rand::random()));
@@ -54,9 +52,20 @@ pub fn salvage(
         let added = read_tail(file).and_then(|tail| Ok(tails.add(tail, &mut verifier)?));
         added.with_context(|| file.display().to_string())?;
     }
+    // The logs may have a change that this replica missed.
+    let charter = {
+        let salvage = Salvage::new(&copy, &charter, &tails)?;
+        chain::with_records(charter.clone(), |key: &Key| salvage.entry(key))?
+    };
     let salvage = Salvage::new(&copy, &charter, &tails)?;
     let look_up = |key: &Key| salvage.entry(key);
-    require_every_split(&charter, look_up)?;
+    let unfinished = salvage.accepted().filter(|it| !reconciling.needs_lost_shard(it)).count();
+    ensure!(
+        unfinished == 0,
+        "only the other surviving shards know the outcome of {}, which may have been saved. Start \
+             all their replicas and this shard's with no clients, stop them a minute later, and take new tails",
+        count(unfinished as u64, "transaction")
+    );
 
     let mut requests = LostRequests::default();
     if let Some(mut list) = reconciling.begin(&charter, shard, copy.oldest())? {
@@ -66,8 +75,8 @@ pub fn salvage(
     }
     let mut revocations = copy.revocations()?;
     folder.replay_log(|record| revocations.replay(record))?;
-    let mut rows = Rows::new(application, look_up, Some(salvage.placing()), shard, requests);
-    rows.write_revocations(revocations, copy.as_of())?;
+    let mut rows = Rows::new(application, look_up, &charter, (salvage.placing(), shard), requests);
+    rows.write_revocations(revocations)?;
     salvage.visit_entries(|key, entry| rows.write(&key, entry))?;
     rows.finish()?;
     eprintln!(
@@ -90,7 +99,8 @@ pub fn write_tail(data: &Path, path: &Path) -> anyhow::Result<()> {
 }
 
 fn read_tail(path: &Path) -> anyhow::Result<Tail> {
-    borsh::from_slice(&fs::read(path)?).map_err(|_| anyhow!("it is not what `backup tail` writes"))
+    borsh::from_slice(&fs::read(path)?)
+        .map_err(|_| anyhow!("it is not what `backup tail` writes in this release"))
 }
 
 fn tail_of(folder: &Backup, copy: &SealedCopy<RocksStore>) -> anyhow::Result<Tail> {

@@ -54,6 +54,11 @@ pub struct Outline {
     pub shards: Vec<Shard>,
 }
 
+/// As one is that was founded for loading at the first level.
+fn is_loading_without_clause(charter: &Charter) -> bool {
+    charter.is_loading() && !charter.terms().loading
+}
+
 fn is_founding(charter: &Charter, shard: u16) -> bool {
     charter.chain().all(|version| version.has_shard(ShardId(shard)))
 }
@@ -243,7 +248,7 @@ impl Outline {
             running_off: if self.loading { Vec::new() } else { self.running_off },
             succeeds: None,
             level,
-            loading: self.loading && current.map_or(!level.is_first(), |it| it.terms().loading),
+            loading: self.loading && !current.map_or(level.is_first(), is_loading_without_clause),
             births: Vec::new(),
             splits: splits
                 .filter(|split| current.is_some_and(|it| !is_founding(it, split.child)))

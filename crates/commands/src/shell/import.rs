@@ -22,7 +22,7 @@ use anyhow::{Context, anyhow};
 use clap::builder::NonEmptyStringValueParser;
 use futures::future::try_join_all;
 use ledgerline_client::{Error, Key, Transaction, Value, VaultError, Window, twins};
-use ledgerline_protocol::{Digest, LOADER, Violation};
+use ledgerline_protocol::{Digest, Violation};
 use serde_json::json;
 
 use self::lines::{Counter, Line, Lines};
@@ -159,7 +159,7 @@ impl Import<'_> {
             }
             // A member may have no part in an export, and needs no key to find that out.
             Ok([]) => Source::ExportedRequests(None),
-            _ if charter.chain().any(|it| is_loading(it, client.member())) => Source::ExportedRows,
+            _ if self.is_loading => Source::ExportedRows,
             _ => Source::File,
         };
         let find = async || match Marks::find(client, &self.name, source).await {
@@ -171,8 +171,7 @@ impl Import<'_> {
 
     async fn require_untorn(&self, marks: &Marks) -> anyhow::Result<()> {
         let (client, name) = (&self.member.client, &self.name);
-        let founders = client.charter().chain().last().map(|it| &it.terms().members);
-        if marks.are_of_export || founders.into_iter().flatten().all(|it| it.role != LOADER) {
+        if marks.are_of_export || !client.charter().was_loaded() {
             return Ok(());
         }
         let read = async || client.get(marks.torn()).await;

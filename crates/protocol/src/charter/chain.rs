@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::{Charter, CharterError, Levels, ReplicaTerms, Seated, Succession, Terms, Timing};
 use crate::quorum::REPLICAS;
 use crate::{
-    Amendment, ConsortiumId, Epoch, Party, Proposal, PublicKey, ReplicaId, ShardId, Timestamp,
-    Verifier, decode, encode, limits,
+    Amendment, ConsortiumId, Epoch, Party, Proposal, PublicKey, ReplicaId, ShardId, Stamp,
+    Timestamp, Value, Verifier, decode, encode, limits,
 };
 
 /// What a file holds after the founding terms.
@@ -98,6 +98,26 @@ impl Charter {
             return Err(CharterError::Uncommitted);
         }
         let next = proposal.endorsed_successor_of(self)?;
+        Ok(self.followed_by(next, Some(amendment)))
+    }
+
+    /// The chain with the change whose `record` a store holds under this `stamp`. The voters' signatures are verified,
+    /// but only that store says that it committed. So this is for reading that store, and cannot be passed on.
+    pub fn with_record(
+        self: &Arc<Self>,
+        record: &Value,
+        stamp: Stamp,
+    ) -> Result<Charter, CharterError> {
+        let (author, proposal) = Proposal::from_record(record).ok_or(CharterError::Uncommitted)?;
+        let next = proposal.endorsed_successor_of(self)?;
+        self.require_notice(&proposal.terms, stamp.ts)?;
+        if proposal.submission(author, stamp.ts).header.stamp() != stamp || stamp.ts < self.begins {
+            return Err(CharterError::Uncommitted);
+        }
+        Ok(self.followed_by(next, None))
+    }
+
+    fn followed_by(self: &Arc<Self>, next: Charter, amendment: Option<Amendment>) -> Charter {
         let rekeyed_at =
             self.rekeyed_by(&next.terms).next().map_or(self.rekeyed_at, |_| next.begins);
         let seated = Vec::from_iter(next.replicas().map(|seat| {
@@ -105,7 +125,7 @@ impl Charter {
             if is_kept { self.seated(seat) } else { next.seated(seat) }
         }));
         let origin = Some(Box::new((self.clone(), amendment)));
-        Ok(Charter { rekeyed_at, seated, origin, ..next })
+        Charter { rekeyed_at, seated, origin, ..next }
     }
 
     pub fn version(&self) -> u32 {
@@ -156,7 +176,7 @@ impl Charter {
 
     /// What made this version, unless it is the founding one.
     pub fn amendment(&self) -> Option<&Amendment> {
-        self.origin.as_deref().map(|(_, amendment)| amendment)
+        self.origin.as_deref().and_then(|(_, amendment)| amendment.as_ref())
     }
 
     /// This version and all before it, newest first.

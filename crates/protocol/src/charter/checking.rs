@@ -22,6 +22,8 @@ pub enum CharterError {
     RepeatedName(String),
     #[error("the key of {0} is also someone else's")]
     RepeatedKey(String),
+    #[error("{0} was expelled, and its key is retired with it. Give the member a new one")]
+    ExpelledKey(String),
     #[error("the key of {0} is one that anyone can sign for")]
     WeakKey(String),
     #[error("the exchange key of {0} is one that gives anyone its shared secrets")]

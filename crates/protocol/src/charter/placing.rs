@@ -73,6 +73,11 @@ impl Charter {
         self.table_named_in(key.as_str()).is_some_and(|table| table.origin == Origin::Index)
     }
 
+    /// Whether a key or a prefix is of a table that [follows from another](Location::is_derived), if it is of any.
+    pub fn names_derived_table(&self, text: &str) -> Option<bool> {
+        self.table_named_in(text).map(|table| table.origin != Origin::Listed)
+    }
+
     fn table_named_in(&self, text: &str) -> Option<&Table> {
         let id = self.table_ids.get(text.split('/').next()?)?;
         Some(&self.tables[usize::from(id.0)])

@@ -29,12 +29,6 @@ impl Terms {
     pub fn parent_of(&self, shard: ShardId) -> Option<ShardId> {
         self.splits.iter().find(|it| it.child == shard.0).map(|it| ShardId(it.parent))
     }
-
-    /// [`Owned::has`], for a store that is examined with no charter but its own record of these terms.
-    pub fn owned_by(self, shard: ShardId) -> Result<impl Fn(&Key) -> bool, CharterError> {
-        let charter = Charter::index(self)?;
-        Ok(move |key: &Key| charter.owned_by(shard).has(key.as_str()))
-    }
 }
 
 /// Which of the rows in a shard's store are its own, under one version. A split leaves it others for a while.

@@ -8,30 +8,35 @@ use super::expression::{Expression, Source};
 use super::fields::FieldType::{List, OneOf};
 use super::mistake::at;
 use super::{Grant, Kind, Mistake, Table, TableTerms};
-use crate::{Charter, CharterError, LOADER, Terms, limits};
+use crate::{Charter, CharterError, MemberTerms, Party, Terms, limits};
 
 /// A table's pattern, the clause's own text, and why it has no effect.
 type Idle<'a> = (&'a str, String, Mistake);
 
 impl Terms {
-    /// Checks that these terms have no clause without effect, and no name that is too long for its member's keys,
-    /// unless the `earlier` charter had it too.
+    /// Checks that these terms have no clause without effect or with two meanings, and no name that is too long for its
+    /// member's keys, unless the `earlier` charter had it too. Terms for loading must keep what their source had.
     pub fn require_effect(&self, earlier: Option<&Charter>) -> Result<(), CharterError> {
         let charter = Charter::index(self.clone())?;
         let mut excused = earlier.map(idle_clauses).unwrap_or_default();
         excused.extend(earlier.into_iter().flat_map(multiplied_limits));
+        excused.extend(earlier.into_iter().flat_map(|it| ambiguous_limits(it, None)));
         let mut found = idle_clauses(&charter);
-        found.extend(multiplied_limits(&charter).filter(|_| !is_reload(self)));
+        if !self.loading {
+            found.extend(multiplied_limits(&charter));
+            found.splice(..0, ambiguous_limits(&charter, earlier));
+        }
         found.extend(earlier.into_iter().flat_map(|it| unreachable_choices(&charter, it)));
         if let Some((table, _, why)) = found.into_iter().find(|it| !excused.contains(it)) {
             return Err(CharterError::Table(table.into(), why));
         }
         let is_old =
-            |name| is_reload(self) || earlier.is_some_and(|it| it.member_named(name).is_some());
+            |name| self.loading || earlier.is_some_and(|it| it.member_named(name).is_some());
         let mut names = self.members.iter().map(|it| &it.name);
         if let Some(name) = names.find(|it| it.len() > limits::NAME_BYTES && !is_old(it)) {
             return Err(CharterError::LongName(name.clone()));
         }
+        earlier.map_or(Ok(()), |it| require_no_expelled_key(&charter, it))?;
         let mut all = charter.tables().iter().flat_map(|table| table.declared.expressions());
         let is_asked = all.any(|it| it.any(&|it| matches!(it, Expression::IsRunningOff(_))));
         let is_new = |name| earlier.is_none_or(|it| !it.terms().running_off.contains(name));
@@ -41,11 +46,35 @@ impl Terms {
     }
 }
 
-/// Whether the terms are for loading another consortium's data, whose members and tables they must keep. At the first
-/// level only their grants say so.
-fn is_reload(terms: &Terms) -> bool {
-    let is_loaded = |table: &TableTerms| table.write.last().is_some_and(|it| it == LOADER);
-    terms.loading || !terms.tables.is_empty() && terms.tables.iter().all(is_loaded)
+/// A key that the founding terms list as expelled has counted in no version, so the chain would take it for new. But it
+/// did in the consortium that this one was loaded from, where it may have been frozen.
+fn require_no_expelled_key(charter: &Charter, earlier: &Charter) -> Result<(), CharterError> {
+    let mut listed = earlier.chain().flat_map(|version| &version.terms().members);
+    let is_back =
+        |key| matches!((earlier.party(key), charter.party(key)), (None, Some(Party::Member(_))));
+    listed
+        .find(|it| is_back(&it.key))
+        .map_or(Ok(()), |it| Err(CharterError::ExpelledKey(it.name.clone())))
+}
+
+/// `credit` has one list for members and roles, so a word that is both gives each the other's limit. So does one that
+/// was a role until now.
+fn ambiguous_limits<'a>(charter: &'a Charter, earlier: Option<&Charter>) -> Vec<Idle<'a>> {
+    let mut found = Vec::new();
+    for (terms, _) in charter.listed_tables() {
+        for named in terms.credit.keys().filter_map(|it| charter.member_named(it)) {
+            let MemberTerms { name, role, .. } = charter.member(named);
+            let before = earlier.iter().flat_map(|it| &it.terms().members);
+            let mut members = charter.terms().members.iter().chain(before);
+            if members.any(|it| it.role == *name && (it.name != *name || role != name)) {
+                let why = format!(
+                    "\"{name}\" is both a member and a role, so each would get this limit. Give the new one another name"
+                );
+                found.push((terms.pattern.as_str(), role.clone(), at(&["credit", name])(why)));
+            }
+        }
+    }
+    found
 }
 
 /// A choice that an amendment appends to a field with `changes`, and that none of them leads to.

@@ -129,3 +129,20 @@ fn a_successor_does_not_inherit_the_blame() {
     let (chain, lie) = (amended(), contradiction());
     assert!(lie.stands(&chain, TS) && !lie.stands(&chain, chain.begins()));
 }
+
+#[test]
+fn a_stores_record_of_a_change_needs_all_that_a_link_does_but_the_proof() {
+    let recorded = |proposal: &Proposal, stamped_for: &Proposal, ts| {
+        let record = ledgerline_protocol::encode(&(INSURER, proposal)).into();
+        charter().with_record(&record, stamped_for.submission(INSURER, ts).header.stamp())
+    };
+    let (sound, rival) = (proposal(next_terms()), proposal(charter().successor(Epoch(7))));
+    let chain = recorded(&sound, &sound, TS).unwrap();
+    assert!(chain.extends(&amended()) && chain.amendment().is_none());
+    assert_eq!(chain.seated(replica(1, 3)), amended().seated(replica(1, 3)));
+    assert_eq!(recorded(&rival, &sound, TS).err(), Some(CharterError::Uncommitted));
+    assert_eq!(recorded(&sound, &sound, chain.begins()).err(), Some(CharterError::Notice));
+    let unsigned = Proposal::new(next_terms());
+    let too_few = CharterError::TooFewSignatures { signed: 0, needed: 4 };
+    assert_eq!(recorded(&unsigned, &unsigned, TS).err(), Some(too_few));
+}

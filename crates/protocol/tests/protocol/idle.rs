@@ -104,3 +104,66 @@ fn only_a_member_that_has_a_long_name_already_may_have_one() {
     let stored = Charter::new(terms).unwrap();
     assert_eq!(stored.successor(Epoch(7)).require_effect(Some(&stored)), Ok(()));
 }
+
+#[test]
+fn a_role_that_is_only_called_loader_excuses_nothing() {
+    let mut terms = with_purses("t/{a}/{name}", 5);
+    terms.level = ledgerline_protocol::Level::SECOND;
+    terms.members[5].role = "loader".into();
+    terms.tables[0].read.push("loader".into());
+    terms.tables[0].write.push("loader".into());
+    assert!(terms.require_effect(None).unwrap_err().to_string().contains("several keys"));
+    assert!(!Charter::new(terms.clone()).unwrap().was_loaded());
+    terms.level = ledgerline_protocol::Level::FIRST;
+    assert!(Charter::new(terms).unwrap().was_loaded(), "that level has no other sign");
+}
+
+#[test]
+fn a_limit_for_a_word_that_is_both_a_member_and_a_role_is_refused_unless_the_charter_had_it() {
+    fn admit(terms: &mut Terms, name: &str, role: &str) {
+        let key = ledgerline_samples::key(name).public();
+        terms.members.push(MemberTerms { key, name: name.into(), role: role.into() });
+    }
+    let mut founding = with_purses("t/{a}", 5);
+    founding.tables[0].write = vec!["{a}".into()];
+    founding.tables[0].credit.insert("m2".into(), 9);
+    let charter = Charter::new(founding.clone()).unwrap();
+    type Edit = fn(&mut Terms);
+    let edits: [(Edit, bool); 5] = [
+        (|it| admit(it, "insurer", "shop"), false),
+        (|it| admit(it, "corner", "m2"), false),
+        (|it| admit(it, "hospital", "shop"), true),
+        (|it| it.members[2].role = "m2".into(), true),
+        (
+            |it| {
+                it.members.iter_mut().for_each(|it| it.role = "bank".into());
+                admit(it, "insurer", "shop");
+            },
+            false,
+        ),
+    ];
+    for (edit, is_plain) in edits {
+        let (mut next, mut stored) = (charter.successor(Epoch(7)), founding.clone());
+        [&mut next, &mut stored].into_iter().for_each(edit);
+        let said = next.require_effect(Some(&charter)).map_err(|it| it.to_string());
+        assert_eq!(said.is_err_and(|it| it.contains("both a member and a role")), !is_plain);
+        let stored = Charter::new(stored).unwrap();
+        assert_eq!(stored.successor(Epoch(7)).require_effect(Some(&stored)), Ok(()));
+    }
+    admit(&mut founding, "insurer", "shop");
+    assert!(founding.require_effect(None).is_err());
+}
+
+#[test]
+fn a_member_that_was_expelled_from_the_founding_on_comes_back_only_with_a_new_key() {
+    let mut terms = with_purses("t/{a}", 5);
+    let key = |name| ledgerline_samples::key(name).public();
+    terms.members.push(MemberTerms { key: key("old"), name: "out".into(), role: "shop".into() });
+    let charter = Charter::new(Terms { expelled: vec!["out".into()], ..terms }).unwrap();
+    let mut next = charter.successor(Epoch(7));
+    assert_eq!(next.require_effect(Some(&charter)), Ok(()));
+    next.expelled.clear();
+    assert_eq!(next.require_effect(Some(&charter)), Err(CharterError::ExpelledKey("out".into())));
+    next.members[6].key = key("new");
+    assert_eq!(next.require_effect(Some(&charter)), Ok(()));
+}

@@ -45,6 +45,15 @@ impl Fact {
         if let Step::Outcome(decision) = self.0 { Some(decision) } else { None }
     }
 
+    /// The round that it shows to have had a certificate.
+    pub fn certified(self) -> Option<Round> {
+        match self.0 {
+            Step::Rounds(rounds) => rounds.cert(),
+            Step::Verdict(round) => Some(round),
+            Step::Held | Step::Outcome(_) => None,
+        }
+    }
+
     pub fn is_commit(self) -> bool {
         matches!(self.0, Step::Outcome(Decision::Commit))
     }

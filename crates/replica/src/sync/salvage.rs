@@ -86,6 +86,11 @@ impl<'a, S: Store> Salvage<'a, S> {
         })
     }
 
+    /// Those of the [undecided](Self::undecided) that only other shards can have stopped.
+    pub fn accepted(&self) -> impl Iterator<Item = &Header> {
+        self.unsealed.accepted.iter()
+    }
+
     /// What some replica holds, and no two know the outcome of. The author may hold a proof.
     pub fn undecided(&self) -> impl Iterator<Item = (&Header, &Part)> {
         self.unsealed.undecided.iter().map(|(header, part)| (header, &**part))

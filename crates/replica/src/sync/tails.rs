@@ -2,21 +2,24 @@
 //!
 //! While a shard cannot seal, a replica that missed a commit does not learn of it. So no one log need be whole. But
 //! three honest replicas hold each saved transaction, so any five logs have it twice.
+//!
+//! An author may hold a proof of which no replica has logged the outcome. Each that acked has logged the certificate,
+//! though, and no later round with the other answer can have one. So the newest certificates give the verdict.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::quorum::VOUCH;
+use ledgerline_protocol::quorum::{RESPONSIVE, VOUCH};
 use ledgerline_protocol::{
-    Charter, Decision, Digest, Epoch, Header, Part, ReplicaId, Report, Seal, SealedIds, Seat,
-    ShardId, Stamp, Timestamp, Verifier, decode_stored,
+    Charter, Decision, Digest, Epoch, Header, Part, ReplicaId, Report, Round, Seal, SealedIds,
+    Seat, ShardId, Stamp, Timestamp, Verifier, decode_stored,
 };
 
 use super::{Flaw, SealedCopy};
 use crate::io::{Name, Store, WalRecord};
 
-/// One replica's. It is a file, and never a message. Only its outcomes take trust.
+/// One replica's. It is a file, and never a message. Only its claims take trust.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Tail {
     replica: ReplicaId,
@@ -25,20 +28,30 @@ pub struct Tail {
     newest_seal: Option<Seal>,
     /// Of every seal that it has, so that a peer whose store is older can tell whether it lacks anything.
     reports: Vec<Report>,
-    logged: BTreeMap<Stamp, Logged<Option<Decision>>>,
+    /// A replica may ack a part that it has never seen.
+    headless: BTreeMap<Stamp, Claims>,
+    logged: BTreeMap<Stamp, Logged<Claims>>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Logged<Outcome> {
+struct Logged<Said> {
     header: Header,
     part: Option<Arc<Part>>,
-    outcome: Outcome,
+    said: Said,
+}
+
+/// What one replica says that it has logged of a transaction.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Claims {
+    /// The round of its newest certificate.
+    certified: Option<Round>,
+    outcome: Option<Decision>,
 }
 
 impl Tail {
     pub fn new(replica: ReplicaId, copy: &SealedCopy<impl Store>) -> Result<Tail, Flaw> {
-        let (newest_seal, reports, logged) = Default::default();
-        let mut tail = Tail { replica, from: copy.as_of(), newest_seal, reports, logged };
+        let (newest_seal, reports, headless, logged) = Default::default();
+        let mut tail = Tail { replica, from: copy.as_of(), newest_seal, reports, headless, logged };
         copy.seals().try_for_each(|seal| seal.map(|seal| tail.keep_seal(seal)))?;
         Ok(tail)
     }
@@ -50,16 +63,18 @@ impl Tail {
             WalRecord::Transaction { name, part, fact, .. } if name.stamp().ts >= self.from => {
                 let stamp = name.stamp();
                 if let Name::Header(header) = name {
-                    self.logged.entry(stamp).or_insert(Logged {
-                        header,
-                        part: None,
-                        outcome: None,
-                    });
+                    let said = self.headless.remove(&stamp).unwrap_or_default();
+                    self.logged.entry(stamp).or_insert(Logged { header, part: None, said });
                 }
-                if let Some(logged) = self.logged.get_mut(&stamp) {
-                    logged.part = part.or(logged.part.take());
-                    logged.outcome = fact.decision().or(logged.outcome);
-                }
+                let said = match self.logged.get_mut(&stamp) {
+                    Some(logged) => {
+                        logged.part = part.or(logged.part.take());
+                        &mut logged.said
+                    }
+                    None => self.headless.entry(stamp).or_default(),
+                };
+                said.certified = said.certified.max(fact.certified());
+                said.outcome = fact.decision().or(said.outcome);
             }
             _ => {}
         }
@@ -86,6 +101,8 @@ pub struct Tails {
     /// By their digests. Only those that `newest` leads back to are believed.
     reports: BTreeMap<Digest, Report>,
     logged: BTreeMap<Stamp, Merged>,
+    /// The rounds that seats say have had a certificate.
+    certified: BTreeMap<Stamp, Vec<(Seat, Round)>>,
 }
 
 /// The transactions after a store's seal, in serial order.
@@ -94,12 +111,14 @@ pub(super) struct Unsealed {
     pub committed: Vec<(Header, Arc<Part>)>,
     /// The author may hold a proof.
     pub undecided: Vec<(Header, Arc<Part>)>,
+    /// Those of the undecided to which this shard has said yes, if it has said anything.
+    pub accepted: Vec<Header>,
 }
 
 impl Tails {
     pub fn new(shard: ShardId) -> Tails {
-        let (seats, newest, reports, logged) = Default::default();
-        Tails { shard, seats, newest, reports, logged }
+        let (seats, newest, reports, logged, certified) = Default::default();
+        Tails { shard, seats, newest, reports, logged, certified }
     }
 
     /// A seat counts once, however many tails bear its name.
@@ -117,12 +136,17 @@ impl Tails {
         self.seats.insert(seat);
         self.newest = self.newest.into_iter().chain([report]).max_by_key(|it| it.epoch);
         self.reports.extend(tail.reports.into_iter().map(|it| (it.digest(), it)));
-        for Logged { header, part, outcome } in tail.logged.into_values() {
-            let blank = || Logged { header: header.clone(), part: None, outcome: Vec::new() };
+        let with_headers = tail.logged.values().map(|it| (it.header.stamp(), it.said));
+        for (stamp, said) in with_headers.chain(tail.headless) {
+            let seats = self.certified.entry(stamp).or_default();
+            seats.extend(said.certified.map(|round| (seat, round)));
+        }
+        for Logged { header, part, said: Claims { outcome, .. } } in tail.logged.into_values() {
+            let blank = || Logged { header: header.clone(), part: None, said: Vec::new() };
             let merged = self.logged.entry(header.stamp()).or_insert_with(blank);
             merged.part = merged.part.take().or(part);
-            let word = outcome.map(|it| (seat, it)).filter(|it| !merged.outcome.contains(it));
-            merged.outcome.extend(word);
+            let word = outcome.map(|it| (seat, it)).filter(|it| !merged.said.contains(it));
+            merged.said.extend(word);
         }
         Ok(())
     }
@@ -146,15 +170,38 @@ impl Tails {
             if under_seals.contains(stamp) || !is_sealed && self.vouch(logged, Decision::Commit) {
                 unsealed.committed.push(whole.ok_or(Flaw::PartMissing)?);
             } else if !is_sealed && !self.vouch(logged, Decision::Abort) {
-                unsealed.undecided.extend(whole);
+                let is_accepted = self.is_accepted(stamp);
+                if is_accepted && logged.header.shards().len() == 1 {
+                    unsealed.committed.push(whole.ok_or(Flaw::PartMissing)?);
+                } else {
+                    unsealed.accepted.extend(is_accepted.then(|| logged.header.clone()));
+                    unsealed.undecided.extend(whole);
+                }
             }
         }
         Ok(unsealed)
     }
 
+    /// True if the shard's verdict was yes, and false if it was no. If it had none, this is true only of a part that has
+    /// had four yes votes, and so may still commit. Fewer logs than five could miss a verdict.
+    fn is_accepted(&self, stamp: &Stamp) -> bool {
+        let claims = self.certified.get(stamp).map_or(&[][..], Vec::as_slice);
+        let newest_vouched = |decision| {
+            let alike =
+                claims.iter().filter(move |(_, round)| Decision::of_round(*round) == decision);
+            let is_vouched = |round: &Round| {
+                let seats = alike.clone().filter(|it| it.1 >= *round).map(|(seat, _)| seat);
+                BTreeSet::from_iter(seats).len() >= VOUCH
+            };
+            alike.clone().map(|(_, round)| *round).filter(is_vouched).max()
+        };
+        self.count() >= RESPONSIVE
+            && newest_vouched(Decision::Commit) > newest_vouched(Decision::Abort)
+    }
+
     /// An operator believes its own log, if that is all that it has.
     fn vouch(&self, logged: &Merged, decision: Decision) -> bool {
-        logged.outcome.iter().filter(|(_, it)| *it == decision).count() >= VOUCH.min(self.count())
+        logged.said.iter().filter(|(_, it)| *it == decision).count() >= VOUCH.min(self.count())
     }
 
     /// What has committed in the sealed epochs after `applied`.
@@ -166,7 +213,7 @@ impl Tails {
                 let all =
                     self.logged.range(first_after(epoch - 1, charter)..first_after(epoch, charter));
                 let commits = all.filter(|(_, logged)| match seat {
-                    Some(seat) => logged.outcome.contains(&(*seat, Decision::Commit)),
+                    Some(seat) => logged.said.contains(&(*seat, Decision::Commit)),
                     None => self.vouch(logged, Decision::Commit),
                 });
                 Vec::from_iter(commits.map(|(stamp, _)| *stamp))
@@ -183,4 +230,85 @@ impl Tails {
 
 fn first_after(epoch: Epoch, charter: &Charter) -> Stamp {
     Stamp { ts: charter.end_of(epoch), ..Stamp::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{Draft, Submission, Write, encode};
+    use ledgerline_samples::{INSURER, build, charter, receipt, replica, verifier};
+
+    use super::*;
+    use crate::safety::rounds::Rounds;
+    use crate::safety::txn_state::Fact;
+
+    fn writing_in(regions: &[&str]) -> Submission {
+        let mut draft = Draft::default();
+        for region in regions {
+            draft.writes.insert(format!("note/{region}/m0/1").into(), Write::Put("saved".into()));
+        }
+        build(INSURER, &draft)
+    }
+
+    /// Each seat has logged the certificate of its round, if it has one, and no outcome. Only the last holds the part.
+    fn after_logs(submission: &Submission, rounds: &[Option<Round>]) -> Unsealed {
+        let (header, shard) = (&submission.header, ShardId(0));
+        let seal = receipt(header, shard, Decision::Abort).seal;
+        let mut tails = Tails::new(shard);
+        for (seat, round) in (0..).zip(rounds) {
+            let (from, reports, headless, logged) = Default::default();
+            let (replica, newest_seal) = (replica(0, seat), Some(seal.clone()));
+            let mut tail = Tail { replica, from, newest_seal, reports, headless, logged };
+            let mut log = |name, part, fact| {
+                let record = WalRecord::Transaction { name, part, fact, cited: None };
+                tail.replay(&encode(&record)).unwrap();
+            };
+            let mut state = Rounds::default();
+            if round.is_some_and(|it| state.certify(it)) {
+                log(Name::Stamp(header.stamp()), None, Fact::rounds(state));
+            }
+            if seat as usize == rounds.len() - 1 {
+                let part = submission.parts.first().map(|(_, part)| part.clone());
+                log(Name::Header(header.clone()), part, Fact::HELD);
+            }
+            tails.add(tail, &mut verifier()).unwrap();
+        }
+        // As if that seal were of an earlier epoch.
+        tails.newest = None;
+        tails.after(Epoch(0), charter()).unwrap()
+    }
+
+    /// Four have acked the round of the verdict, and no later round with the other answer has a certificate. Of those
+    /// four, one may have given no tail, and one may lie.
+    #[test]
+    fn five_logs_give_the_verdict_that_none_of_them_has_learned() {
+        let submission = writing_in(&["r0"]);
+        let any = || [None].into_iter().chain((0..6).map(Some));
+        for (verdict, liar) in (0..3).flat_map(|verdict| any().map(move |liar| (verdict, liar))) {
+            let is_possible =
+                |it: &Option<Round>| it.is_none_or(|it| it <= verdict || it % 2 == verdict % 2);
+            for other in any().filter(is_possible) {
+                for later in [verdict, verdict + 2] {
+                    let logs = [liar, other, other, Some(later), Some(verdict)];
+                    let Unsealed { committed, accepted, .. } = after_logs(&submission, &logs);
+                    assert_eq!(committed.len(), usize::from(verdict % 2 == 0), "{logs:?}");
+                    assert!(accepted.is_empty());
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_liar_or_too_few_logs_commit_nothing() {
+        for logs in [&[Some(0), None, None, None, None][..], &[Some(0); 4]] {
+            let Unsealed { committed, undecided, .. } = after_logs(&writing_in(&["r0"]), logs);
+            assert_eq!((committed.len(), undecided.len()), (0, 1));
+        }
+    }
+
+    #[test]
+    fn one_shards_yes_does_not_decide_a_transaction_of_two() {
+        let Unsealed { committed, undecided, accepted } =
+            after_logs(&writing_in(&["r0", "r1"]), &[Some(0); 5]);
+        assert_eq!([committed.len(), undecided.len(), accepted.len()], [0, 1, 1]);
+    }
 }

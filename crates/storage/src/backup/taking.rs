@@ -8,6 +8,7 @@ use ledgerline_protocol::Epoch;
 use ledgerline_replica::{Flaw, StoreError};
 
 use super::readings::{Readings, Rereading};
+use super::series::name_of;
 use super::{
     Backup, BackupError, Result, Transfer, UNFINISHED, at, copy_file, copy_store, newest_in,
     open_copy, remove, require_room, suspect_all_in,
@@ -27,7 +28,7 @@ pub(super) struct Taking<'a> {
 impl Taking<'_> {
     /// Nothing gets a backup's name, or keeps it, unless each of its files has a [reading](super::readings).
     pub fn add(&self, epoch: Epoch) -> Result<(Backup, Transfer)> {
-        let (series, path) = (self.series, self.series.join(format!("{:012}", epoch.0)));
+        let (series, path) = (self.series, self.series.join(name_of(epoch)));
         let earlier = newest_in(series)?.and_then(|path| DataFolder::open_either(&path).ok());
         // It would only be copied again, and no one would learn that older backups lack it too.
         let is_damaged = earlier.as_ref().is_some_and(Readings::show_damage_in);
@@ -58,6 +59,7 @@ impl Taking<'_> {
         let folder = DataFolder::open_either(path)?;
         folder.check_owner(self.data.owner()?)?;
         folder.keep_level(self.data.level)?;
+        folder.copy_charter_of(self.data)?;
         let mut readings = Readings::kept_in(Some(&folder));
         readings.forget_due(&folder, self.rereading);
         let is_sound = readings.complete(&folder, self.scratch)?.is_empty();
@@ -67,6 +69,7 @@ impl Taking<'_> {
     fn copy_to(&self, folder: &DataFolder, earlier: Option<&DataFolder>) -> Result<Transfer> {
         let Taking { data, frozen, scratch, series, rereading } = *self;
         folder.keep_level(DataFolder::level_in(data.path())?)?;
+        folder.copy_charter_of(data)?;
         let twins = earlier.map(|it| it.store());
         let mut readings = Readings::kept_in(earlier);
         require_room(frozen, series, twins.as_deref())?;

@@ -4,7 +4,7 @@
 //! patients, whose procedures and amounts are in the clear. Every shard is in a region, and has such records.
 //! A member that was once a hospital still has that key, whatever its role is now.
 
-use ledgerline_client::{Charter, LOADER, ReplicaId, ShardId, TableTerms, Terms};
+use ledgerline_client::{Charter, ReplicaId, ShardId, TableTerms, Terms};
 
 use crate::{Claim, HOSPITAL, Record};
 
@@ -55,7 +55,7 @@ fn seats_in<'a>(
 /// Refuses `terms` that show a hospital a shard's records, unless the `current` ones have: it may keep its seat under
 /// a new key, and in both halves of a split. A consortium that is founded for loading keeps the seats of the one before.
 pub fn check_seats(current: Option<&Charter>, terms: &Terms) -> Result<(), HospitalSeat> {
-    if current.is_none() && claims(terms).is_some_and(|it| it.write == [LOADER]) {
+    if current.is_none() && terms.loading {
         return Ok(());
     }
     let held = Vec::from_iter(current.into_iter().flat_map(hospital_seats));

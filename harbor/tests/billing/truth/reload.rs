@@ -46,7 +46,7 @@ impl Remains {
         let roles = [INSURER, INSURER, LOADER, HOSPITAL, HOSPITAL, HOSPITAL, HOSPITAL, HOSPITAL];
         let (roles, mut tables) = (roles.map(String::from).to_vec(), ledgerline_harbor::tables());
         tables.iter_mut().for_each(|table| open_for_loading(table, &roles, &["m2"]));
-        let office = Office::found(&Plan { tables, roles, ..harbor_plan(1, 8) });
+        let office = Office::found(&Plan { tables, roles, loading: true, ..harbor_plan(1, 8) });
         for (member, text) in (0..).zip(self.insurers_keyrings).chain([(7, self.keyring)]) {
             fs::write(keyring(&office, member), text).unwrap();
         }
@@ -56,7 +56,10 @@ impl Remains {
             fs::write(office.desk.folder.path().join(member), lines).unwrap();
             office.said(&format!("import {member} --against account/m2 --as {member}"));
         }
-        amend(&office.desk.cluster, |terms| terms.tables = ledgerline_harbor::tables()).await;
+        amend(&office.desk.cluster, |terms| {
+            (terms.tables, terms.loading) = (ledgerline_harbor::tables(), false)
+        })
+        .await;
         office.said("charter fetch --charter cluster/charter.toml --key cluster/keys/m7.key");
         office.desk.upgrade();
         office.desk.list(directory(self.clerks.iter().map(|it| &it.history.patient)));

@@ -37,7 +37,10 @@ fn run_in(folder: &Path, cluster: &TestCluster, words: &str) -> Output {
 }
 
 fn export(cluster: &TestCluster) -> String {
-    export_under(cluster, Path::new("none.toml"))
+    // The environment may name any consortium's.
+    let other = cluster.dir().join("other.toml");
+    fs::write(&other, ledgerline_samples::charter().to_toml()).unwrap();
+    export_under(cluster, &other)
 }
 
 fn export_under(cluster: &TestCluster, charter: &Path) -> String {
@@ -72,7 +75,7 @@ fn a_reload_changes_no_answer_and_loads_nothing_twice() {
             String::from_iter(export.split_inclusive('\n').filter(|it| is_wanted(it)))
         };
         cluster.kill_all().unwrap();
-        cluster = cluster.founded_again(&plan);
+        cluster = cluster.founded_again(&Plan { loading: true, ..open_for_loading() });
         fs::write(file("rows"), lines(&|it| !it.contains("request/"))).unwrap();
         fs::write(file("keys"), lines(&|it| it.contains("request/m1/"))).unwrap();
         for words in [&format!("{load} north"), "import keys --as m1"].repeat(2) {
@@ -374,7 +377,7 @@ async fn a_delete_that_may_be_a_repeat_destroys_no_later_record() {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "bug 399:")]
 async fn in_a_loaded_consortium_some_keyed_calls_do_without_a_shard_that_is_down() {
-    let mut cluster = TestCluster::start(&Plan { shards: 2, ..open_for_loading() });
+    let mut cluster = TestCluster::start(&Plan { shards: 2, loading: true, ..open_for_loading() });
     let client = cluster.client(1).await;
     let down = cluster.charter().locate(&Doubt::All.flag("m1")).unwrap().shard;
     let key = ["rec/r1/g/1", "rec/r0/g/1"][usize::from(down.0)];
@@ -467,4 +470,59 @@ fn only_a_loader_passes_over_a_request_that_is_there() {
         run_in(cluster.dir(), &cluster, &format!("import {text}")).status.success()
     });
     assert_eq!(saved, [true, false]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_role_that_is_only_called_loader_imports_as_any_other() {
+    let old = TestCluster::start(&open_for_loading());
+    let line = r#"{"writes":[{"op":"add","key":"acct/m0/a","amount":-1},{"op":"add","key":"acct/m1/a","amount":1}]}"#;
+    let price = |text| format!(r#"{{"key":"rec/r0/g/1","value":{{"text":"{text}"}}}}"#);
+    for (name, text) in [("monday", price(5)), ("tuesday", price(6)), ("payment", line.into())] {
+        fs::write(old.dir().join(name), text).unwrap();
+        printed_by(&run_in(old.dir(), &old, &format!("import {name}")));
+    }
+    // The last release named its marks as an export's.
+    let lines = vec![Hasher::new("import line").with(line).finish()];
+    let mark = encode(&(1_u64, Hasher::new("import batch").with(&lines).finish()));
+    let name = Hasher::new("import").with("done").with(&old.charter().consortium()).finish();
+    let key = format!("request/m0/import-{name}-1");
+    write(&old.client(0).await, |it| it.create(key.as_str(), mark.clone())).await.unwrap();
+    printed_by(&run_in(old.dir(), &old, "import payment --name done"));
+
+    fs::write(old.dir().join("rows"), export(&old)).unwrap();
+    let new = old.founded_again(&Plan { loading: true, ..open_for_loading() });
+    let said = |words| printed_by(&run_in(old.dir(), &new, words));
+    said("import rows --against acct/m0/b");
+    amend(&new, |terms| terms.loading = false).await;
+    said("import rows --against acct/m0/b");
+    said("import payment");
+    assert_eq!(["get acct/m1/a", "get rec/r0/g/1"].map(said), ["1\n", "6\n"]);
+}
+
+/// The new consortium's outline is from before the member was given another key.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_key_that_was_replaced_is_frozen_if_it_is_listed_again() {
+    let old = TestCluster::start(&open_for_loading());
+    printed_by(&run_in(old.dir(), &old, "freeze --key keys/m7.key"));
+    let key = SecretKey::generate(rand::fill).public();
+    let charter = amend(&old, |terms| terms.members[7].key = key).await;
+    fs::write(old.charter_path(), charter.to_toml()).unwrap();
+    fs::write(old.dir().join("rows"), export_under(&old, &old.charter_path())).unwrap();
+    let new = old.founded_again(&Plan { loading: true, ..open_for_loading() });
+    printed_by(&run_in(old.dir(), &new, "import rows"));
+    let read = run_in(old.dir(), &new, "get rec/r0/g/1 --as m7");
+    assert!(String::from_utf8_lossy(&read.stderr).contains("key is frozen"), "{read:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 475:")]
+fn a_freeze_outlasts_the_loss_of_every_disk_that_knew_of_it() {
+    let old = TestCluster::start(&open_for_loading());
+    printed_by(&run_in(old.dir(), &old, "put rec/r0/g/1 secret"));
+    fs::write(old.dir().join("rows"), export(&old)).unwrap();
+    printed_by(&run_in(old.dir(), &old, "freeze --key keys/m7.key"));
+    let new = old.founded_again(&Plan { loading: true, ..open_for_loading() });
+    printed_by(&run_in(old.dir(), &new, "import rows"));
+    let read = run_in(old.dir(), &new, "get rec/r0/g/1 --as m7");
+    assert!(!read.status.success(), "bug 475: the key works again");
 }

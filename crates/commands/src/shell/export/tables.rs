@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use super::drafts::{Drafts, cut};
 use super::lines::Lines;
-use crate::backup::is_internal;
 use crate::failure::Failure;
 use crate::output::{Stdout, count, progress_bar, reader_has_gone};
 use crate::shell::member::Member;
@@ -72,10 +71,17 @@ struct Listings<'a> {
 impl<'a> Listings<'a> {
     async fn begin(member: &'a Member, prefixes: &[String]) -> anyhow::Result<Listings<'a>> {
         let prefixes = Vec::from_iter(prefixes.iter().map(String::as_str));
-        if let Some(internal) = prefixes.iter().find(|it| is_internal(&(**it).into())) {
-            let failure = Failure::other(format!("{internal} follows from another table"));
-            return Err(failure.advise("Export that table. `list` reads an index.").into());
-        }
+        let require_listed = || {
+            let charter = member.client.charter();
+            match prefixes.iter().find(|it| charter.names_derived_table(it) == Some(true)) {
+                Some(derived) => {
+                    Err(Failure::other(format!("{derived} follows from another table"))
+                        .advise("Export that table. `list` reads an index."))
+                }
+                None => Ok(()),
+            }
+        };
+        require_listed()?;
         let bar = progress_bar(None);
         bar.set_message("waiting for a seal");
         let begin = async || {
@@ -83,6 +89,8 @@ impl<'a> Listings<'a> {
             try_join_all(prefixes.iter().map(|prefix| snapshot.table(prefix))).await
         };
         let scans = member.patiently(begin).await;
+        // The charter file may have been older than the table.
+        require_listed()?;
         Ok(Listings { member, scans: scans.map_err(|it| member.explain(it, prefixes.clone()))? })
     }
 

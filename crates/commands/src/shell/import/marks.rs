@@ -14,6 +14,7 @@ use ledgerline_client::{Client, Key, Value, VaultError};
 use ledgerline_protocol::{Digest, Hasher, IDEMPOTENCY_TABLE, decode, encode};
 
 use super::lines::Line;
+use crate::loading::has_loaders_role;
 
 pub const TORN: &str = "torn";
 
@@ -60,14 +61,17 @@ impl Marks {
         let salts = keyed.chain([name.into()]).map(Some).chain([None]).collect();
         // The release of level 1 named an export's marks as a file's. Such a one may also have been loaded,
         // and then the first line has not.
-        let may_be_older = is_export
-            && charter.chain().any(|it| it.level().is_first())
-            && match source {
-                Source::ExportedRequests(Some(first)) => client.get(first).await?.is_some(),
-                other => matches!(other, Source::ExportedRows),
-            };
-        let is_older = may_be_older && client.get(format!("{}-1", prefix(false))).await?.is_some();
-        Ok(Marks { prefix: prefix(is_export && !is_older), are_of_export: is_export, salts })
+        let may_be_older = match source {
+            // It may have been begun during the loading, or by a release that went by this role alone.
+            Source::File => charter.chain().any(|it| has_loaders_role(it, client.member())),
+            _ if !charter.chain().any(|it| it.level().is_first()) => false,
+            Source::ExportedRequests(Some(first)) => client.get(first).await?.is_some(),
+            other => matches!(other, Source::ExportedRows),
+        };
+        let is_older =
+            may_be_older && client.get(format!("{}-1", prefix(!is_export))).await?.is_some();
+        let are_of_export = is_export || is_older;
+        Ok(Marks { prefix: prefix(is_export != is_older), are_of_export, salts })
     }
 
     /// Of the batch that begins at this line.
