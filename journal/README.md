@@ -51,6 +51,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [A listing that cannot be aimed](unaimed-listing.md)
 - [Backup, audit and formats](backup-and-audit.md). *Gone:* backups from the middle of an epoch ([bug 15](bugs/15-lost-shard.md)), and the log that a restore wrote ([bug 2](bugs/02-empty-folders.md))
 - [Backups that cost what has changed](backup-costs.md), and the stall after a time without merges
+- [Which charter a backup is read by](charters-in-backups.md)
 - [Giving the replica rooms](replica-layout.md)
 - [Quotas that add up](long-ticks.md)
 

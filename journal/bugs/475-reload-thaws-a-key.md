@@ -17,4 +17,13 @@ second time, in the middle of an outage, for one member's sake. `charter propose
 **What is left.** A backup that is older than the freeze cannot know of it. The other shards do, so the runbook loads
 one of those first. If no shard survives, the freeze is lost with the other late writes, and must be repeated.
 
-**Test.** `backup::reloading::a_frozen_key_stays_frozen_in_the_consortium_that_is_loaded`.
+**A second attempt.** With no disk left, the operators have only backups and charter files, and those are byte for byte
+the same whether or not the key was frozen afterwards. So no command of theirs can tell. We looked for another place to
+keep a freeze. A note beside the key, which `charter sign` would refuse, misses the documented way, where the revocation
+is used from a safe on another machine. A note beside the freezer's charter file misses every other operator. A freeze
+cannot wait for a backup, since replicas take none. What remains is the member itself: it knows of the freeze, and the
+new founding terms need its signature. The attempt did find that an export dropped the revocations of retired keys,
+which is part of [bug 823](823-reload-forgets-an-expelled-key.md).
+
+**Tests.** `backup::reloading::a_frozen_key_stays_frozen_in_the_consortium_that_is_loaded`, and, expected to fail,
+`a_freeze_outlasts_the_loss_of_every_disk_that_knew_of_it`.

@@ -14,6 +14,7 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 
 | leaks | bugs |
 |---|---|
+| If every disk is lost, and all backups are older than a freeze, a reload that lists the frozen key thaws it. | [475](475-reload-thaws-a-key.md) |
 | Below level 3, a ruling's parts can name other hospitals' claims. | [585](585-deductible-names-hospitals.md) |
 
 | replicas and shards that stop | bugs |
@@ -509,7 +510,7 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [467. A hospital could be seated by giving it another role](467-former-hospital-seated.md)
 - [468. Code that read through a joined function could still undo another's update](468-read-through-a-joined-function.md)
 - [469. The bound `9999-12-31` was refused](469-last-day-refused.md)
-- [475. A frozen key came back to life in a consortium that was founded again](475-reload-thaws-a-key.md)
+- [475. A frozen key came back to life in a consortium that was founded again](475-reload-thaws-a-key.md) (**open** if no disk that knew of the freeze is left)
 - [476. Two freezes could keep the charter from ever changing again](476-freezes-leave-the-charter-stuck.md)
 - [477. A courier could send without limit until its deadline](477-courier-without-end.md)
 - [489. A later claim could pass over a member's claim on its own account](489-later-claim-passes-over-a-member.md)
@@ -583,3 +584,13 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [975. A secondary claim that was reopened while its key was lost stayed blank](975-reopening-blanks-a-claim.md)
 - [976. After an exception, a Python listing ended as if it were complete](976-listing-ends-after-an-exception.md)
 - [977. The demo's sample claims stopped after 256](977-demo-samples-stop.md)
+- [820. An old charter file, or none, changed what `backup export` and `check` wrote](820-old-charter-file-in-a-reload.md)
+- [821. In a region that was opened later, a half's export had the other half's rows](821-later-regions-half.md)
+- [822. `backup salvage` ignored all of a pending amendment that added a shard](822-salvage-during-a-notice.md)
+- [823. After a reload, an expelled member's frozen key could work again](823-reload-forgets-an-expelled-key.md)
+- [824. `backup salvage` left out writes that surviving shards had saved](824-salvage-omits-saved-writes.md)
+- [825. An export left out every table with a dot in its name](825-export-drops-a-dotted-table.md)
+- [826. An old backup under a date's name passed for the newest](826-dated-copy-passes-for-newest.md)
+- [827. A role that was called `loader` made a consortium pass for one that is being loaded](827-role-called-loader.md)
+- [828. A member with the name of a role got that role's credit](828-member-named-as-a-role.md)
+- [829. An export invented Harbor's origins for another table called `claim`](829-export-invents-origins.md)

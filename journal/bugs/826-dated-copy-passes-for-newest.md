@@ -1,0 +1,14 @@
+# 826. An old backup under a date's name passed for the newest
+
+**How it showed.** An independent check from outside renamed a backup to `20270110`. `restore`, `check` and `export` of
+the series then took it, and `take` built on it.
+
+**Cause.** Any name that was a number was taken for an epoch.
+
+**Fix.** The epoch comes from the seal, in every folder that holds a backup, once its manifest matches its inventory. A
+name still does two things. A damaged backup counts as being as new as its number, so that it is refused and not passed
+over. And a folder with the twelve digits that `take` gives is not opened if a later seal than that has been found.
+
+**Cost.** Each command opens the newest backup once more, and every one that has been renamed.
+
+**Test.** `the_newest_backup_is_told_by_its_seal_whatever_the_folders_are_called`.
