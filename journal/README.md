@@ -210,6 +210,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Keeping real ids out of every key](pseudonym-segments.md)
 - [What people type and save](typed-input.md)
 - [What we assumed of the kernel and of RocksDB](outside-assumptions.md)
+- [Errors of the disk that pass](passing-errors.md)
 
 ## Testing and measuring
 

@@ -60,7 +60,7 @@ set --
 has c++ || set -- "$@" build-essential
 has_libclang || set -- "$@" libclang-dev
 ! $testing || has go || set -- "$@" golang-go
-for program in curl npm openssl sqlite3; do
+for program in curl npm openssl sqlite3 strace; do
     ! $testing || has $program || set -- "$@" $program
 done
 ! $testing || has xz || set -- "$@" xz-utils

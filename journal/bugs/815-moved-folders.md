@@ -9,4 +9,4 @@ put it down to the check, but an operator would move a folder in the same way.
 **Fix.** A replica that starts syncs each file of its folder, log and store whose inode has changed in the last hour. To sync them all would slow the start of
 a large store, and to sync the whole file system would wait for other programs' writes.
 
-**Test.** `a_copy_that_kept_its_old_date_is_synced_until_the_kernel_has_written_it` covers the choice of files. No test in the suite cuts the power to a real disk. The check's own run, still with no `sync`, now passes.
+**Test.** `a_copy_that_kept_its_old_date_is_synced_until_the_kernel_has_written_it` covers the choice of files, and [the test of 850](850-failed-sync-ignored.md) fails unless a real start syncs a moved one. No test in the suite cuts the power to a real disk. The check's own run, still with no `sync`, now passes.

@@ -12,6 +12,10 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 |---|---|
 | If an older program bills after a hospital's last `claim upgrade`, two insurers that have different ids for the patient can both pay. | [741](741-claims-after-going-back.md) |
 
+| backups | bugs |
+|---|---|
+| Rot in a file that backups share can go unseen for a week, while `take` confirms backups that cannot be restored. | [640](640-damage-that-a-backup-knew-of.md) |
+
 | leaks | bugs |
 |---|---|
 | If every disk is lost, and all backups are older than a freeze, a reload that lists the frozen key thaws it. | [475](475-reload-thaws-a-key.md) |
@@ -594,3 +598,17 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [827. A role that was called `loader` made a consortium pass for one that is being loaded](827-role-called-loader.md)
 - [828. A member with the name of a role got that role's credit](828-member-named-as-a-role.md)
 - [829. An export invented Harbor's origins for another table called `claim`](829-export-invents-origins.md)
+- [850. A start ignored a failed sync of a moved store](850-failed-sync-ignored.md)
+- [851. Reads that failed for under a second made six replicas empty their stores](851-passing-read-error.md)
+- [852. One failed sync during a start discarded a sound vote log](852-failed-sync-discards-log.md)
+- [853. The survivor of a split's child that was founded twice overwrote its history](853-child-founded-twice.md)
+- [854. A replica that could not read its inventory threw away its restored store](854-unreadable-inventory.md)
+- [855. A write-protected backup could not be restored](855-read-only-backup.md)
+- [856. A client saved no charter in a file that another user owned](856-charter-of-another-owner.md)
+- [857. A replica did not start under a folder that it could not list](857-unlistable-parent.md)
+- [858. A replica exited at the end of a quota](858-quota.md)
+- [859. A memory limit under cgroup v1 was not seen](859-cgroup-v1.md)
+- [860. Every backup was a full copy on a volume with coarse times](860-coarse-times.md)
+- [861. Callers could take the descriptors that the store needed](861-callers-take-descriptors.md)
+- [862. `restore` refused the folder of a replica that had emptied its store](862-restore-refuses-emptied-store.md)
+- [863. An export resumed from a draft whose sync had failed](863-export-resumes-after-failed-sync.md)

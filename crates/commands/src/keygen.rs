@@ -4,10 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use ledgerline_files::sync_file;
 use ledgerline_protocol::{ExchangeKey, PublicKey, Revocation, SecretKey};
 use ledgerline_transport::{read_key, write_key, write_revocation};
 
-use crate::output::{say, sync_file};
+use crate::output::say;
 
 /// Without it the two halves would look alike, and a secret could end up in a charter.
 const PUBLIC_PREFIX: &str = "ledgerline-public-key ";

@@ -1,8 +1,8 @@
 //! Printing. Other members choose keys and values, so none reaches a terminal unescaped.
 
-use std::fs::{self, File, Metadata, Permissions};
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -10,6 +10,7 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use ledgerline_client::Fields;
 use ledgerline_client::secrecy::Envelope;
+use ledgerline_files::{Readers, Target, sync_file};
 use serde::Serialize;
 
 /// How much of a value a table shows.
@@ -50,60 +51,32 @@ pub fn say(line: impl AsRef<str>) -> io::Result<()> {
     Stdout.write_all(format!("{}\n", line.as_ref()).as_bytes())
 }
 
-/// All at once and durably, so that a crash leaves the old file or the new one. Each writer has a
-/// draft of its own.
+/// Replaces a file that holds nothing private, all at once and durably.
 pub fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
-    let write = || {
-        let (old, folder) = (Replaced::at(path)?, std::path::absolute(path)?.with_file_name(""));
-        let mode = Permissions::from_mode(old.draft_mode());
-        let mut draft = tempfile::Builder::new().permissions(mode).tempfile_in(&folder)?;
-        draft.write_all(contents.as_ref())?;
-        old.pass_on(draft.as_file())?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
-        File::open(folder)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    write_for(Readers::All, path, contents.as_ref())
 }
 
-/// The file whose name a draft is to take, if there is one.
-pub struct Replaced(Option<Metadata>);
-
-impl Replaced {
-    /// A link or a device is refused: the draft would take its place, and not go where it leads.
-    pub fn at(path: &Path) -> io::Result<Replaced> {
-        match fs::symlink_metadata(path) {
-            Ok(old) if old.is_file() => Ok(Replaced(Some(old))),
-            Ok(_) => Err(io::Error::other("it is a link, a folder or a device: name a plain file")),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Replaced(None)),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// The old file may be private.
-    pub fn draft_mode(&self) -> u32 {
-        if self.0.is_some() { 0o600 } else { 0o666 }
-    }
-
-    /// Gives the draft its mode, whatever the umask, and its owners as far as this user may.
-    pub fn pass_on(&self, draft: &File) -> io::Result<()> {
-        let Some(old) = &self.0 else { return Ok(()) };
-        let _ = fchown(draft, Some(old.uid()), Some(old.gid()))
-            .or_else(|_| fchown(draft, None, Some(old.gid())));
-        if old.permissions() != draft.metadata()?.permissions() {
-            draft.set_permissions(old.permissions())?;
-        }
-        Ok(())
-    }
+/// The same for one that may hold records or secrets.
+pub fn write_private_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    write_for(Readers::Owner, path, contents.as_ref())
 }
 
-/// Puts a file that has just been written on disk, with its name. A pipe or a device needs neither.
-pub fn sync_file(path: &Path) -> io::Result<()> {
-    if fs::metadata(path)?.is_file() {
-        File::open(path)?.sync_all()?;
-        File::open(fs::canonicalize(path)?.with_file_name(""))?.sync_all()?;
-    }
-    Ok(())
+fn write_for(readers: Readers, path: &Path, contents: &[u8]) -> anyhow::Result<()> {
+    let written = Target::at(path, readers).and_then(|it| it.replace(contents));
+    written.with_context(|| cannot_write(path))
+}
+
+/// Writes in place and durably to what may be a link, a pipe or a device. A file that this makes is private.
+pub fn write_through(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    let mut options = File::options();
+    let file =
+        options.write(true).create(true).truncate(true).mode(Readers::Owner.mode()).open(path);
+    let written = file.and_then(|mut it| it.write_all(contents.as_ref()));
+    written.and_then(|()| sync_file(path)).with_context(|| cannot_write(path))
+}
+
+pub(crate) fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
 }
 
 pub fn say_json(value: &impl Serialize) -> io::Result<()> {

@@ -145,7 +145,7 @@ fn append(path: &Path, bytes: &[u8]) -> Result<(), AccessLogError> {
         // A pipe or a terminal has no disk.
         let (length, has_disk) = (metadata.len(), metadata.is_file());
         if has_disk && length == 0 {
-            sync_name(path)?;
+            ledgerline_files::sync_name(&fs::canonicalize(path)?)?;
         }
         // Half a line would spoil the one after it.
         if ends_in_half_a_line(path).unwrap_or(false) {
@@ -157,12 +157,6 @@ fn append(path: &Path, bytes: &[u8]) -> Result<(), AccessLogError> {
     };
     let file = File::options().append(true).create(true).mode(0o600).open(path);
     file.and_then(write).map_err(|error| AccessLogError(path.into(), error))
-}
-
-/// A folder that we may not list cannot be synced, and is left to its file system.
-fn sync_name(path: &Path) -> io::Result<()> {
-    let folder = fs::canonicalize(path).and_then(|file| File::open(file.with_file_name("")));
-    folder.map_or(Ok(()), |it| it.sync_all())
 }
 
 /// Has the access log tie this transaction to the request that is being served.

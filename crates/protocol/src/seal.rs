@@ -7,8 +7,8 @@ use crate::lists::RECEIPTS;
 use crate::merkle::{Arity, Path, Tree};
 use crate::quorum::{OVERLAP, VOUCH};
 use crate::{
-    Decision, Digest, Epoch, Final, Hasher, Header, Invalid, Key, ShardId, Signatures, Stamp,
-    Statement, Tally, TransactionId, Verified, Verifier, format6,
+    Charter, Decision, Digest, Epoch, Final, Hasher, Header, Invalid, Key, Level, ShardId,
+    Signatures, Stamp, Statement, Tally, TransactionId, Verified, Verifier, format6,
 };
 
 /// The transactions that committed in one epoch of one shard.
@@ -24,13 +24,35 @@ pub struct Report {
     /// the epoch. Zeros if nothing committed.
     pub history: Digest,
     /// The first epoch in which the shard committed anything, or 0. A shard that is founded a second time
-    /// has another, so any two seals show whether they are of one history, whatever has been pruned between.
+    /// has another, so any two seals show whether they are of one history, whatever has been pruned between. The
+    /// child of a split has its parent's, until its own first commit at level 4 or later.
     pub first_used: Epoch,
 }
 
 impl Report {
     pub fn digest(&self) -> Digest {
         Hasher::new("report").with(self).finish()
+    }
+
+    /// The same report as `shard`'s, for one that may have been chained to its parent's.
+    pub fn made_by(self, shard: ShardId, charter: &Charter) -> Report {
+        let is_first = self.count > 0
+            && self.first_used < charter.first_epoch(shard)
+            && charter.level_at(charter.end_of(self.epoch - 1)) >= Level::FOURTH;
+        Report { shard, first_used: if is_first { self.epoch } else { self.first_used }, ..self }
+    }
+
+    /// Whether `other` is of a later epoch, and cannot be of the same history.
+    pub fn is_contradicted_by(&self, other: &Report, charter: &Charter) -> bool {
+        let is_unchained = other.epoch == self.epoch + 1 && other.previous != self.digest();
+        let user = charter.sealer(other.shard, other.first_used);
+        let was_first_used_since =
+            other.first_used > self.epoch && self.first_used < charter.first_epoch(user);
+        let began_otherwise = self.first_used > Epoch(0)
+            && other.first_used != self.first_used
+            && !was_first_used_since;
+        // Keys that have long been retired could sign anything about an earlier epoch.
+        is_unchained || (began_otherwise && other.epoch > self.epoch)
     }
 }
 

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use ledgerline_files::{Readers, Target, sync_name};
 use zeroize::Zeroizing;
 
 use crate::{Keyring, Secret};
@@ -86,14 +87,9 @@ impl KeyringPlace {
                 .prefix(&prefix)
                 .rand_bytes(DRAFT_NAME_CHARACTERS)
                 .tempfile_in(self.folder())?;
-            if fs::exists(&self.0)? {
-                let old = self.0.metadata()?;
-                fchown(&file, Some(old.uid()), Some(old.gid()))?;
-                file.as_file().set_permissions(old.permissions())?;
-            }
             file.write_all(&Zeroizing::new(serde_json::to_vec_pretty(keyring)?))?;
-            file.as_file().sync_all()?;
-            File::open(self.folder())?.sync_all()?;
+            self.target()?.make_ready(file.as_file())?;
+            sync_name(file.path())?;
             Ok(self.name_of(&file.keep()?.1).expect("it has the prefix"))
         })
     }
@@ -114,9 +110,13 @@ impl KeyringPlace {
     pub fn install(&self, draft: &str) -> Result<(), KeyringError> {
         self.drafts()?.iter().filter(|it| *it != draft).try_for_each(|it| self.discard(it))?;
         self.attempt(|| {
-            fs::rename(self.path_of(draft), &self.0)?;
-            File::open(self.folder())?.sync_all()
+            let draft = self.path_of(draft);
+            self.target()?.install(&File::open(&draft)?, &draft)
         })
+    }
+
+    fn target(&self) -> io::Result<Target> {
+        Target::at(&self.0, Readers::Owner)
     }
 
     fn folder(&self) -> &Path {

@@ -1,14 +1,15 @@
 //! A replica's data folder.
 
 use std::fs;
-use std::io::ErrorKind;
-use std::path::Path;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ledgerline_protocol::{Charter, FolderMark, SecretKey};
 use ledgerline_replica::{Recovery, StoreError};
 use ledgerline_storage::{
-    Condition, DataFolder, FolderError, Marking, Owner, RocksStore, Seed, VoteLog, is_damage,
+    Condition, DataFolder, FolderError, Marking, Owner, Patience, RocksStore, Seed, VoteLog,
+    is_damage, stays_unreadable, unless_all_fail,
 };
 use ledgerline_transport::{FileError, read_charter};
 
@@ -23,8 +24,8 @@ pub fn longest_chain(
     given: Arc<Charter>,
 ) -> Result<(Arc<Charter>, usize), ServerError> {
     let path = DataFolder::charter_in(data_dir);
-    let kept = path.exists().then(|| unless_damaged(read_charter(&path)));
-    let (begun, is_kept) = match kept.transpose().map_err(ServerError::KeptCharter)?.flatten() {
+    let kept = unless_damaged(|| read_charter(&path)).map_err(ServerError::KeptCharter)?;
+    let (begun, is_kept) = match kept {
         Some(kept) if kept.extends(&given) => (Arc::new(kept), true),
         // The founding terms of our consortium are those that were given, so it has been cut short.
         Some(kept) if !given.extends(&kept) && links_of(&kept) == 0 => {
@@ -41,26 +42,42 @@ pub fn longest_chain(
 }
 
 fn with_later_links(data_dir: &Path, mut chain: Arc<Charter>) -> Result<Arc<Charter>, FileError> {
-    if !data_dir.is_dir() {
-        return Ok(chain);
-    }
-    let links = DataFolder::charter_links_in(data_dir)
-        .map_err(|error| FileError::Unreadable(data_dir.into(), error))?;
+    let links = match DataFolder::charter_links_in(data_dir) {
+        Err(error) if is_absent(&error) => return Ok(chain),
+        links => links.map_err(|error| FileError::Unreadable(data_dir.into(), error))?,
+    };
     for (_, path) in links.range(chain.version() + 1..) {
-        let text = fs::read_to_string(path).map_err(|it| FileError::Unreadable(path.clone(), it));
-        let longer = text.and_then(|text| {
+        let longer = || {
+            let text =
+                fs::read_to_string(path).map_err(|it| FileError::Unreadable(path.clone(), it))?;
             chain.with_link_from_toml(&text).map_err(|it| FileError::Charter(path.clone(), it))
-        });
+        };
         let Some(longer) = unless_damaged(longer)? else { break };
         chain = Arc::new(longer);
     }
     Ok(chain)
 }
 
+fn is_absent(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
 /// A replica does not start until it has all of its peers' chains, and then writes the file anew.
-fn unless_damaged(read: Result<Charter, FileError>) -> Result<Option<Charter>, FileError> {
-    match read {
+fn unless_damaged(
+    read: impl Fn() -> Result<Charter, FileError>,
+) -> Result<Option<Charter>, FileError> {
+    let mut file = PathBuf::new();
+    let read = Patience::default().read(|| match read() {
+        Err(FileError::Unreadable(path, error)) => {
+            file = path;
+            Err(error)
+        }
+        other => Ok(other),
+    });
+    let read = read.map_err(|error| unless_all_fail(&file.with_file_name(""), error));
+    match read.unwrap_or_else(|error| Err(FileError::Unreadable(file, error))) {
         Ok(chain) => Ok(Some(chain)),
+        Err(FileError::Unreadable(_, error)) if is_absent(&error) => Ok(None),
         Err(FileError::Unreadable(path, error))
             if error.kind() != ErrorKind::InvalidData && !is_damage(&error) =>
         {
@@ -95,7 +112,6 @@ impl Disk {
     pub fn lock(data_dir: &Path, owner: Owner) -> Result<Disk, ServerError> {
         let folder = DataFolder::lock(data_dir, owner)?;
         RocksStore::release_ballast(folder.store());
-        folder.sync_arrivals();
         Ok(Disk(folder))
     }
 
@@ -114,7 +130,7 @@ impl Disk {
         // sign either way, since such a log is never replayed, and each row of the store has a MAC.
         if markings == [Marking::Lost; 2]
             && RocksStore::is_written_under(&folder.store(), &key.row_key())
-                .map_or_else(|| folder.has_spare_mark(), |is_ours| !is_ours)
+                .map_or_else(|| folder.has_spare_mark(), |is_ours| Ok(!is_ours))?
         {
             return Err(FolderError::Unmarked(folder.log()).into());
         }
@@ -184,8 +200,10 @@ impl Disk {
         Ok(self.0.forget_inventory()?)
     }
 
-    /// Opens the store, or an empty one in its place if it is damaged.
+    /// Puts the whole folder on the disk, and opens the store, or an empty one in its place if it is damaged.
     pub fn open_store(&self, config: &Config, mark: FolderMark) -> Result<RocksStore, ServerError> {
+        RocksStore::release_ballast(self.0.store());
+        self.0.sync_arrivals()?;
         let open = || {
             DataFolder::mark(&self.0.store(), mark)?;
             RocksStore::open_with_cache(self.0.store(), config.key.row_key(), config.cache_bytes)
@@ -194,6 +212,10 @@ impl Disk {
         match open() {
             Err(ServerError::Store(StoreError::Damaged(damage))) => {
                 self.discard_store(&damage)?;
+                open()
+            }
+            Err(ServerError::Store(StoreError::Unreadable(complaint))) => {
+                self.discard_store_if_unreadable(&complaint)?;
                 open()
             }
             opened => opened,
@@ -206,6 +228,23 @@ impl Disk {
         tracing::warn!(damage, "the store is damaged; emptying it, to refill it from peers");
         RocksStore::release_ballast(self.0.store());
         Ok(DataFolder::set_aside(&self.0.store()).map(drop)?)
+    }
+
+    /// Follows a read of the store that has failed, and may not fail again.
+    pub fn discard_store_if_unreadable(&self, complaint: &str) -> Result<(), ServerError> {
+        tracing::error!(complaint, "a read of the store has failed; reading it again");
+        let store = self.0.store();
+        if stays_unreadable(&store, complaint)
+            .map_err(|it| FolderError::Unusable(store.clone(), it))?
+        {
+            tracing::warn!(
+                damage = complaint,
+                "the store is damaged; emptying it, to refill it from peers unless it can be read again first"
+            );
+            RocksStore::release_ballast(store);
+            self.0.set_unread_store_aside()?;
+        }
+        Ok(())
     }
 
     fn discard_log(&self, damage: &str) -> Result<(), ServerError> {
@@ -243,7 +282,13 @@ impl Disk {
                     Condition::Damaged => "it has lost records".into(),
                 }
             }
-            Err(error) if is_damage(&error) => error.to_string(),
+            // It may have been a write that failed, or a read that will not fail again.
+            Err(error)
+                if is_damage(&error)
+                    && stays_unreadable(&self.0.log(), "").map_err(ServerError::Log)? =>
+            {
+                error.to_string()
+            }
             Err(error) => return Err(ServerError::Log(error)),
         };
         recovery.log_is_damaged();

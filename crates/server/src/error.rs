@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use ledgerline_protocol::{ReplicaId, UnknownLevel};
 use ledgerline_replica::StoreError;
-use ledgerline_storage::FolderError;
+use ledgerline_storage::{FolderError, is_full};
 use ledgerline_transport::{FileError, TransportError};
 
 /// Why a replica did not start, or has stopped.
@@ -15,6 +15,11 @@ pub enum ServerError {
     NotAReplica,
     #[error("this key took its seat by an amendment, and needs no founding: just start it")]
     NotAFounder,
+    #[error(
+        "this seat has run since its split, as its parent's folder shows, and a replica is founded only once. \
+         Start it without --found, and it rejoins as after a loss"
+    )]
+    BegunBefore,
     #[error("the key is not that of any replica of a shard that the proposal adds")]
     NotProposed,
     #[error(
@@ -67,12 +72,13 @@ pub enum ServerError {
 }
 
 impl ServerError {
-    /// Whether a write has met a disk without a free byte.
+    /// Whether a write has met a disk without a free byte, or the end of a quota.
     pub(crate) fn is_for_want_of_room(&self) -> bool {
         match self {
-            ServerError::Log(error) | ServerError::Folder(FolderError::Unusable(_, error)) => {
-                error.kind() == io::ErrorKind::StorageFull
-            }
+            ServerError::Log(error)
+            | ServerError::Folder(
+                FolderError::Unusable(_, error) | FolderError::Unsynced(_, error),
+            ) => is_full(error),
             other => matches!(other, ServerError::Store(StoreError::NoRoom(_))),
         }
     }

@@ -26,6 +26,10 @@ pub(crate) fn found(config: &Config, parent: Option<&Path>) -> Result<(), Server
         return Err(ServerError::NotAFounder);
     }
     let owner = Owner { consortium: charter.consortium(), replica };
+    // The parent may still have the seed, from which four that are founded again would begin a second history.
+    if parent.map(|it| DataFolder::has_begun_from(it, replica.shard)).transpose()? == Some(true) {
+        return Err(ServerError::BegunBefore);
+    }
     link_parent(config, charter.terms(), replica, parent)?;
     let disk = Disk::lock(&config.data_dir, owner)?;
     if !disk.folder().holds_data() {

@@ -25,6 +25,7 @@ mod planes;
 pub mod process;
 mod read_log;
 mod remains;
+mod rereading;
 mod reviving;
 mod seeding;
 mod server;

@@ -4,7 +4,7 @@
 //! first burst with an untouched heap would pay that inside its ticks, at the worst time.
 
 use std::hint::black_box;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -39,10 +39,22 @@ fn memory_by(read: impl Fn(&Path) -> String) -> usize {
     };
     let kib =
         field("/proc/meminfo", "MemTotal:").and_then(|it| it.strip_suffix(" kB")?.parse().ok());
-    let own =
-        Path::new("/sys/fs/cgroup").join(field("/proc/self/cgroup", "0::/").unwrap_or_default());
-    let limits = own.ancestors().filter_map(|it| read(&it.join("memory.max")).trim().parse().ok());
+    let groups = read(Path::new("/proc/self/cgroup"));
+    let limits = groups.lines().filter_map(limit_files).flatten();
+    let limits = limits.filter_map(|it| read(&it).trim().parse().ok());
     limits.fold(kib.unwrap_or(0) << 10, usize::min)
+}
+
+/// The files that may limit the memory of the cgroup in a `line` of `/proc/self/cgroup`, or of those above it.
+fn limit_files(line: &str) -> Option<Vec<PathBuf>> {
+    let (controllers, own) = line.split_once(':')?.1.split_once(":/")?;
+    let name = match controllers {
+        "" => "memory.max",
+        _ if controllers.split(',').any(|it| it == "memory") => "memory.limit_in_bytes",
+        _ => return None,
+    };
+    let root = Path::new("/sys/fs/cgroup").join(controllers);
+    Some(Path::new(own).ancestors().map(|it| root.join(it).join(name)).collect())
 }
 
 /// Touches memory until the process has grown by so many bytes, and frees it. That helps only if the
@@ -97,6 +109,21 @@ mod tests {
         };
         assert_eq!(["max\n", "9000000\n", "5000\n"].map(under), [4_096_000, 4_096_000, 5_000]);
         assert_eq!(memory_by(|_| String::new()), 0);
+    }
+
+    /// In a container, the group that the process is told of is the root of what it sees.
+    #[test]
+    fn a_limit_under_the_first_version_of_cgroups_counts_too() {
+        for group in ["", "docker/", "docker/4f/"] {
+            let limit = format!("/sys/fs/cgroup/memory/{group}memory.limit_in_bytes");
+            let memory = memory_by(|path| match path.to_str().unwrap() {
+                "/proc/meminfo" => "MemTotal:       4000 kB\n".into(),
+                "/proc/self/cgroup" => "5:cpu,cpuacct:/\n4:memory:/docker/4f\n0::/\n".into(),
+                path if path == limit => "5000\n".into(),
+                _ => "9223372036854771712\n".into(),
+            });
+            assert_eq!(memory, 5_000);
+        }
     }
 
     #[test]

@@ -100,6 +100,10 @@ impl SeedWatch {
             .partition(|seed| Some(seed.applied) <= self.taken.max(Some(applied)));
         let is_waiting = self.is_waiting(applied) && ahead.is_empty();
         self.look_at = now + if is_waiting { LOOK_EVERY } else { LOOK_LATER };
+        // Before it takes a seed, or after a release that left no such word has taken one.
+        if !is_waiting && let Err(error) = folder.note_beginning(self.me.shard) {
+            tracing::warn!(%error, "cannot tell its parent's folder that it has begun");
+        }
         let spent = spent.iter().filter(|_| replica.can_spare_seed());
         for error in spent.filter_map(|seed| RocksStore::destroy(&seed.path).err()) {
             tracing::warn!(%error, "cannot delete a seed that is of no more use");

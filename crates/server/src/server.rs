@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::ops::ControlFlow;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::{Duration, Instant};
@@ -202,6 +203,8 @@ enum Ending {
     ScratchLost,
     Seeded(Seed),
     StoreDamaged(String),
+    StoreUnreadable(String),
+    StoreIsBack(PathBuf),
 }
 
 impl Server {
@@ -223,6 +226,16 @@ impl Server {
                 return Ok(ControlFlow::Continue(Duration::ZERO));
             }
             Ending::StoreDamaged(damage) => self.disk.discard_store(&damage)?,
+            Ending::StoreUnreadable(complaint) => {
+                self.disk.discard_store_if_unreadable(&complaint)?
+            }
+            Ending::StoreIsBack(remains) => {
+                tracing::warn!(
+                    ?remains,
+                    "the store that could not be read is whole; starting again on it"
+                );
+                self.disk.folder().take_store_back(&remains)?;
+            }
         }
         Ok(ControlFlow::Continue(LEAST_TIME_BETWEEN_STARTS))
     }
@@ -240,6 +253,9 @@ impl Server {
                 Ok(Some(ending)) => break Ok(ending),
                 Err(ServerError::Store(StoreError::Damaged(damage))) => {
                     break Ok(Ending::StoreDamaged(damage));
+                }
+                Err(ServerError::Store(StoreError::Unreadable(complaint))) => {
+                    break Ok(Ending::StoreUnreadable(complaint));
                 }
                 Err(ServerError::Store(StoreError::LostScratch)) => break Ok(Ending::ScratchLost),
                 Err(ServerError::Store(fork @ StoreError::Forked(_))) => {
@@ -265,7 +281,7 @@ impl Server {
         let started = Instant::now();
         recovery.time_with(Box::new(move || started.elapsed()));
         let log = self.disk.replay_log(&mut recovery, self.mark)?;
-        let remains = Remains::of(self.disk.folder(), &mut recovery);
+        let remains = Remains::of(self.disk.folder(), self.config.key.row_key(), &mut recovery)?;
         let reviving = Reviving::of(self.disk.folder(), self.mac_keys.owner(), &mut recovery);
         let signer =
             Signer::new(self.config.charter.consortium(), self.mac_keys.owner(), &self.config.key);
@@ -302,6 +318,9 @@ impl Server {
         let watch = self.seed_watch.as_mut();
         if let Some(seed) = watch.and_then(|it| it.look(self.disk.folder(), replica)) {
             return Ok(Some(Ending::Seeded(seed)));
+        }
+        if let Some(remains) = life.remains.better_than(replica.applied()) {
+            return Ok(Some(Ending::StoreIsBack(remains)));
         }
         // Having the last seal is not enough: a liar may have completed it for us alone.
         if replica.is_retired() && network.is_turned_away() {

@@ -10,7 +10,8 @@ use ledgerline_server::process::{LogFormat, fail};
 const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline-replica");
 
 /// All of our crates that an operator has to trust.
-const TRUSTED: [&str; 6] = ["commit", "protocol", "replica", "server", "storage", "transport"];
+const TRUSTED: [&str; 7] =
+    ["commit", "files", "protocol", "replica", "server", "storage", "transport"];
 
 /// The names that follow `prefix` in `text`.
 fn names_after<'a>(prefix: &str, text: &'a str) -> BTreeSet<&'a str> {

@@ -7,29 +7,27 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use rustix::io::Errno;
-
+use crate::data_folder::exists;
 use crate::directory::FROZEN;
 use crate::log::SEGMENT_SUFFIX;
-use crate::{DataFolder, FolderError, directory};
+use crate::{DataFolder, FolderError, directory, is_damage};
 
 const PREFIX: &str = "damaged-";
+
+/// Follows that, for a store against which nothing is known but that reads have failed.
+const UNREAD: &str = "unread-";
 
 /// In a folder that cannot be renamed, while its files are moved one by one.
 const UNFINISHED: &str = "being-set-aside";
 
-/// How reading a file fails after a bad sector, or a bad entry in the file system.
-pub(crate) const UNREADABLE: [Errno; 4] = [Errno::IO, Errno::UCLEAN, Errno::BADMSG, Errno::ISDIR];
-
-/// Whether a read has failed because of its file, and not for want of memory, descriptors or permission.
-pub fn is_damage(error: &io::Error) -> bool {
-    Errno::from_io_error(error).is_some_and(|errno| UNREADABLE.contains(&errno))
-}
-
 /// Empties `folder`, and says where its files are now. A volume or a link stays in its place, and keeps them inside.
 pub(crate) fn set_aside(folder: &Path) -> io::Result<PathBuf> {
+    set_aside_as("", folder)
+}
+
+fn set_aside_as(kind: &str, folder: &Path) -> io::Result<PathBuf> {
     let (folder, name) =
-        (std::path::absolute(folder)?, format!("{PREFIX}{}", rand::random::<u64>()));
+        (std::path::absolute(folder)?, format!("{PREFIX}{kind}{}", rand::random::<u64>()));
     if !folder.is_symlink() {
         let beside = folder.with_file_name(&name);
         match fs::rename(&folder, &beside) {
@@ -81,12 +79,36 @@ impl DataFolder {
         set_aside(path).map_err(|error| FolderError::Unusable(path.to_owned(), error))
     }
 
+    /// The same for a store that has only failed to be read, and so may be [taken back](Self::take_store_back).
+    pub fn set_unread_store_aside(&self) -> Result<PathBuf, FolderError> {
+        let store = self.store();
+        set_aside_as(UNREAD, &store).map_err(|error| FolderError::Unusable(store, error))
+    }
+
+    /// Whether these [remains](Self::remains) are such a store.
+    pub fn were_only_unread(remains: &Path) -> bool {
+        let name = remains.file_name().unwrap_or_default().to_string_lossy();
+        name.strip_prefix(PREFIX).is_some_and(|it| it.starts_with(UNREAD))
+    }
+
+    /// Makes remains that have been verified the store again, in the place of one that is not open. They go last, so
+    /// if this is cut short it can be repeated.
+    #[cfg(feature = "store")]
+    pub fn take_store_back(&self, remains: &Path) -> Result<(), FolderError> {
+        DataFolder::set_aside(&self.store())?;
+        let copied = crate::backup::copy_store(remains, &self.store(), Some(remains));
+        let taken = copied.map_err(crate::BackupError::into_io);
+        taken.and_then(|_| DataFolder::delete_remains(remains)).map_err(self.unusable())
+    }
+
     /// A crash must not leave part of a log or a store to pass for all of it.
     pub fn finish_setting_aside(&self) -> Result<(), FolderError> {
-        let begun = [self.log(), self.store()].into_iter();
-        begun
-            .filter(|path| path.join(UNFINISHED).exists())
-            .try_for_each(|path| DataFolder::set_aside(&path).map(drop))
+        for path in [self.log(), self.store()] {
+            if exists(&path.join(UNFINISHED))? {
+                DataFolder::set_aside(&path)?;
+            }
+        }
+        Ok(())
     }
 
     /// A file that cannot be deleted does not keep the others.
@@ -97,12 +119,12 @@ impl DataFolder {
         fs::remove_dir_all(folder)
     }
 
-    /// Whether these [remains](Self::remains) are a log's.
-    pub fn has_votes(remains: &Path) -> bool {
-        directory::names_in(remains)
-            .unwrap_or_default()
-            .iter()
-            .any(|it| it.ends_with(SEGMENT_SUFFIX))
+    /// Whether these [remains](Self::remains) are a log's, or cannot be listed.
+    pub fn may_have_votes(remains: &Path) -> bool {
+        let names = fs::read_dir(remains).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let is_segment =
+            |it: &fs::DirEntry| it.file_name().to_string_lossy().ends_with(SEGMENT_SUFFIX);
+        names.ok().is_none_or(|names| names.iter().any(is_segment))
     }
 
     /// The folders that have been set aside.

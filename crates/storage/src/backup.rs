@@ -10,7 +10,7 @@ mod taking;
 
 use std::fs::{self, File, Metadata};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -53,12 +53,24 @@ pub enum BackupError {
     NoRoom(PathBuf, u64),
     #[error("{0} holds no backup")]
     Missing(PathBuf),
-    #[error("{0} is not empty. Restore into a new folder")]
+    #[error(
+        "{0} is not empty, and its store may be newer than the backup. If it is of no use, remove only `store` in it"
+    )]
     Occupied(PathBuf),
     #[error("its inventory is lost or damaged")]
     NoInventory,
     #[error("its files are not those that were backed up")]
     OtherFiles,
+}
+
+impl BackupError {
+    /// A want of room must still be known for one.
+    pub(crate) fn into_io(self) -> io::Error {
+        match &self {
+            BackupError::File(_, error) => io::Error::new(error.kind(), self),
+            _ => io::Error::other(self),
+        }
+    }
 }
 
 type Result<T> = std::result::Result<T, BackupError>;
@@ -184,16 +196,22 @@ impl Backup {
         }
     }
 
-    /// Checks the files, and then gives a data folder that has no store to the backup's owner, and says who that is.
+    /// Checks the files, and then gives a data folder that has no store, or an earlier one, to the backup's owner, and says who that is.
     /// Without a log, the replica will rejoin. It will use the store only if the inventory shows it to be its own.
     pub fn restore(&self, data: &Path) -> Result<ReplicaId> {
         let (owner, inventory) = (self.0.owner()?, self.0.inventory());
         let listed = fs::metadata(&inventory).map_err(at(&inventory))?;
         self.check_files()?;
-        self.contents()?;
+        let epoch = self.contents()?.report().epoch;
         let folder = DataFolder::lock(data, owner)?;
-        if !aside::is_empty(&folder.store()) || folder.owner().is_err() {
+        let has_store = !aside::is_empty(&folder.store());
+        let is_earlier = || RocksStore::sealed_in(&folder.store()).is_ok_and(|it| it < Some(epoch));
+        if folder.owner().is_err() || has_store && !is_earlier() {
             return Err(BackupError::Occupied(data.to_owned()));
+        }
+        // A replica that has lost its store has made an empty one, beside a vote log that must stay.
+        if has_store {
+            DataFolder::set_aside(&folder.store())?;
         }
         folder.keep_level(self.0.level)?;
         copy_file(&inventory, &listed, &folder.inventory())
@@ -335,10 +353,11 @@ fn require_room(store: &Path, series: &Path, earlier: Option<&Path>) -> Result<(
 
 /// Durably copies a store, but links to those of its data files that an `earlier` copy has.
 pub(crate) fn copy_store(from: &Path, to: &Path, earlier: Option<&Path>) -> Result<Transfer> {
+    fs::metadata(from).map_err(at(from))?;
     directory::create(to).map_err(at(to))?;
     let mut transfer = Transfer::default();
-    for file in paths_in(from).map_err(at(from))? {
-        let name = file.file_name().unwrap_or_default();
+    for name in aside::contents(from).map_err(at(from))? {
+        let file = from.join(&name);
         let (metadata, target) = (fs::metadata(&file).map_err(at(&file))?, to.join(name));
         let twin = twin_in(earlier, &file, &metadata);
         if twin.is_some_and(|twin| fs::hard_link(twin, &target).is_ok()) {
@@ -354,16 +373,47 @@ pub(crate) fn copy_store(from: &Path, to: &Path, earlier: Option<&Path>) -> Resu
 /// The copy of a data file that an `earlier` backup has. A store that has been refilled uses the same names again,
 /// so the name alone is not enough.
 fn twin_in(earlier: Option<&Path>, file: &Path, original: &Metadata) -> Option<PathBuf> {
-    let (twin, features) =
-        (earlier?.join(file.file_name()?), |it: &Metadata| (it.len(), it.mtime(), it.mtime_nsec()));
-    (is_data_file(&twin) && features(&fs::metadata(&twin).ok()?) == features(original))
-        .then_some(twin)
+    let twin = earlier?.join(file.file_name()?);
+    let found = fs::metadata(&twin).ok().filter(|_| is_data_file(&twin))?;
+    let nanos =
+        |it: &Metadata| i128::from(it.mtime()) * 1_000_000_000 + i128::from(it.mtime_nsec());
+    (found.len() == original.len() && is_kept_as(nanos(original), nanos(&found))).then_some(twin)
 }
 
+/// Whether some file system would keep the time `given` as `kept`, both in nanoseconds.
+fn is_kept_as(given: i128, kept: i128) -> bool {
+    const GRAINS: [i128; 7] = [1, 100, 1_000, 1_000_000, 10_000_000, 1_000_000_000, 2_000_000_000];
+    GRAINS.iter().any(|grain| given - given.rem_euclid(*grain) == kept)
+}
+
+/// The copy is private and writable, whatever the original is.
 fn copy_file(from: &Path, metadata: &Metadata, to: &Path) -> io::Result<u64> {
-    let bytes = fs::copy(from, to)?;
-    let copy = File::options().write(true).open(to)?;
+    directory::remove_file(to)?;
+    let mut copy = File::options().write(true).create_new(true).mode(0o600).open(to)?;
+    let bytes = io::copy(&mut File::open(from)?, &mut copy)?;
     copy.set_modified(metadata.modified()?)?;
     copy.sync_all()?;
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_is_shared_however_finely_its_volume_keeps_times_but_not_if_it_is_of_another_time() {
+        let (store, earlier) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let write = |folder: &Path, nanos| {
+            let (path, time) = (folder.join("000007.blob"), Duration::from_nanos(nanos));
+            File::create(&path).unwrap().set_modified(std::time::UNIX_EPOCH + time).unwrap();
+            path
+        };
+        let file = write(store.path(), 101_123_456_789);
+        let is_shared = |nanos| {
+            write(earlier.path(), nanos);
+            twin_in(Some(earlier.path()), &file, &file.metadata().unwrap()).is_some()
+        };
+        assert_eq!([101_123_456_789, 101_123_456_700, 101_000_000_000].map(is_shared), [true; 3]);
+        assert_eq!([101_123_456_788, 102_000_000_000, 99_000_000_000].map(is_shared), [false; 3]);
+    }
 }

@@ -11,6 +11,7 @@
 //! - `last-read`: see `backup/readings.rs`.
 //! - `parent`, `seeds`, `row-check`: see `seeds.rs`.
 //! - `revival`, `revival-findings.txt`: see `revival.rs`.
+//! - `unsynced-<inode>`: see `arrivals.rs`.
 //! - `damaged-<number>`: see `aside.rs`.
 
 use std::collections::BTreeMap;
@@ -76,6 +77,10 @@ pub enum FolderError {
     Apart(PathBuf, io::Error),
     #[error("the disk of {0} lacks {1} MiB to hold both halves of a split. Enlarge it first")]
     NoRoomToSplit(PathBuf, u64),
+    #[error("cannot put {0} on the disk: {1}")]
+    Unsynced(PathBuf, io::Error),
+    #[error("cannot use {0}: {1}")]
+    UnusableFile(PathBuf, io::Error),
     #[error("cannot use the folder {0}: {1}")]
     Unusable(PathBuf, io::Error),
 }
@@ -105,6 +110,11 @@ impl Owner {
 
 fn link_version(file_name: &str) -> Option<u32> {
     file_name.strip_prefix(LINK_PREFIX)?.strip_suffix(".toml")?.parse().ok()
+}
+
+/// What cannot be looked up may well be there.
+pub(crate) fn exists(path: &Path) -> Result<bool, FolderError> {
+    path.try_exists().map_err(|error| FolderError::UnusableFile(path.to_owned(), error))
 }
 
 fn cannot_lock(path: &Path, error: TryLockError) -> FolderError {
@@ -152,13 +162,6 @@ impl DataFolder {
         Ok(folder)
     }
 
-    /// A folder that has just been moved here may be only in memory, and a replica must not build on that.
-    pub fn sync_arrivals(&self) {
-        for folder in [&self.log(), &self.store(), &self.path] {
-            directory::sync_arrivals(folder);
-        }
-    }
-
     /// Writes down whose the folder is.
     pub fn claim(&mut self, owner: Owner) -> Result<(), FolderError> {
         // Its name is all that counts of one, even if it cannot be opened.
@@ -175,7 +178,7 @@ impl DataFolder {
     pub fn found(path: &Path, owner: Owner, key: &SecretKey) -> Result<(), FolderError> {
         let folder = DataFolder::lock(path, owner)?;
         // An empty folder in the log's place may be a volume that has not been mounted.
-        if folder.holds_data() || folder.log().exists() {
+        if folder.holds_data() || exists(&folder.log())? {
             return Err(FolderError::Founded(folder.path));
         }
         // A founding that is cut short leaves no log, and so can be run again.
@@ -195,7 +198,7 @@ impl DataFolder {
 
     /// Fails if the folder names another owner. It changes nothing.
     pub fn check(path: &Path, owner: Owner) -> Result<(), FolderError> {
-        if !path.exists() {
+        if !exists(path)? {
             return Ok(());
         }
         match DataFolder::open(path)?.check_owner(owner) {
@@ -228,7 +231,7 @@ impl DataFolder {
     /// Takes a folder for reading, although a replica may be running in it.
     pub fn open(path: &Path) -> Result<DataFolder, FolderError> {
         let folder = DataFolder::open_either(path)?;
-        match folder.format_file(PREVIOUS_DISK_FORMAT).exists() {
+        match exists(&folder.format_file(PREVIOUS_DISK_FORMAT))? {
             true => Err(FolderError::Outdated(folder.path)),
             false => Ok(folder),
         }
@@ -276,7 +279,7 @@ impl DataFolder {
 
     /// The highest level whose formats the folder at `path` may hold, even if its chain is damaged.
     pub fn level_in(path: &Path) -> Result<Level, FolderError> {
-        if path.exists() { Ok(DataFolder::open_either(path)?.level) } else { Ok(Level::FIRST) }
+        if exists(path)? { Ok(DataFolder::open_either(path)?.level) } else { Ok(Level::FIRST) }
     }
 
     /// The same for the folder of a store, which goes by the very marker that keeps earlier releases out.

@@ -2,33 +2,15 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use ledgerline_files::{Readers, Target, sync_name};
+
+use crate::{Patience, is_damage, unless_all_fail};
 
 pub fn sync(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
-}
-
-/// The kernel has written out whatever is older. To sync every file of a large store would delay each start.
-const WRITTEN_OUT_WITHIN: Duration = Duration::from_secs(3_600);
-
-/// Syncs what a program such as `mv` or `cp` has lately put in a directory. A file that fails is left for its reader to report.
-pub fn sync_arrivals(directory: &Path) {
-    for file in arrivals(directory, SystemTime::now()) {
-        _ = sync(&file);
-    }
-    _ = sync(directory);
-}
-
-/// A copy may keep the time of its original's last write, so this goes by when the inode changed.
-fn arrivals(directory: &Path, now: SystemTime) -> Vec<PathBuf> {
-    let is_new = |it: fs::Metadata| {
-        let changed = SystemTime::UNIX_EPOCH + Duration::from_secs(it.ctime().unsigned_abs());
-        it.is_file() && now < changed + WRITTEN_OUT_WITHIN
-    };
-    let paths = names_in(directory).unwrap_or_default().into_iter().map(|it| directory.join(it));
-    paths.filter(|path| path.metadata().is_ok_and(is_new)).collect()
 }
 
 /// A backup's lock in the data folder, and its links in the store's own, which may be another file system.
@@ -61,36 +43,35 @@ fn create_durably(directory: &Path) -> io::Result<()> {
     }
     fs::create_dir_all(&directory)?;
     // Even if it was there: whoever made it may have been killed before this line.
-    sync(parent)
+    sync_name(&directory)
 }
 
-/// Replaces a file, so that after a power loss it holds all of the old contents or all of the new.
+/// The folder has one writer, so the draft has one name, and none pile up after crashes.
 pub fn replace_file(directory: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
     let draft = directory.join(format!("{name}.new"));
     let mut file = File::create(&draft)?;
     file.write_all(contents)?;
-    file.sync_all()?;
-    fs::rename(draft, directory.join(name))?;
-    sync(directory)
+    Target::afresh(&directory.join(name), Readers::All).install(&file, &draft)
+}
+
+/// Says whether there was one.
+pub fn remove_file(path: &Path) -> io::Result<bool> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        removed => removed.map(|()| true),
+    }
+}
+
+/// `None` if there is no such file, or if it is damaged.
+pub fn read_unless_lost(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    let read = Patience::default().read(|| fs::read(path));
+    match read.map_err(|error| unless_all_fail(&path.with_file_name(""), error)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => Ok(None),
+        read => read.map(Some),
+    }
 }
 
 /// A disk that cannot say will fail the next write.
 pub fn unused_bytes(path: &Path) -> u64 {
     rustix::fs::statvfs(path).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_copy_that_kept_its_old_date_is_synced_until_the_kernel_has_written_it() {
-        let directory = tempfile::tempdir().unwrap();
-        let copy = directory.path().join("000007.blob");
-        File::create(&copy).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
-        fs::create_dir(directory.path().join("folder")).unwrap();
-        let now = SystemTime::now();
-        assert_eq!(arrivals(directory.path(), now), [copy]);
-        assert!(arrivals(directory.path(), now + 2 * WRITTEN_OUT_WITHIN).is_empty());
-    }
 }

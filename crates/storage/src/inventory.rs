@@ -14,7 +14,8 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_protocol::{BackupKey, Digest, Hasher, encode};
 
-use crate::{DataFolder, FolderError, aside, directory, is_damage};
+use crate::data_folder::exists;
+use crate::{DataFolder, FolderError, Patience, aside, directory, is_damage, unless_all_fail};
 
 const KEY_FILE: &str = "backup-key";
 const INVENTORY_FILE: &str = "inventory";
@@ -43,11 +44,14 @@ pub(crate) fn digest_of(path: &Path) -> io::Result<Digest> {
 
 /// It reads the files whose digests are not `known`, from their `source`.
 fn list(store: &Path, source: &Path, known: impl Fn(&str) -> Option<Digest>) -> io::Result<Files> {
+    let mut patience = Patience::default();
+    let names = patience.read(|| aside::contents(store))?;
     let describe = |name: String| {
-        let digest = known(&name).map_or_else(|| digest_of(&source.join(&name)), Ok)?;
+        let read = || patience.read(|| digest_of(&source.join(&name)));
+        let digest = known(&name).map_or_else(read, Ok)?;
         Ok((name, digest))
     };
-    aside::contents(store)?.into_iter().map(describe).collect()
+    names.into_iter().map(describe).collect()
 }
 
 impl DataFolder {
@@ -73,30 +77,36 @@ impl DataFolder {
         file.and_then(|mut file| file.write_all(key.expose())).map_err(self.unusable())
     }
 
-    fn listing(&self) -> Option<Listing> {
-        let (listing, sum) = borsh::from_slice(&fs::read(self.inventory()).ok()?).ok()?;
-        (checksum(&listing) == sum).then_some(listing)
+    /// `None` if it is lost or damaged.
+    fn listing(&self) -> Result<Option<Listing>, FolderError> {
+        let path = self.inventory();
+        let kept =
+            directory::read_unless_lost(&path).map_err(|it| FolderError::UnusableFile(path, it))?;
+        let decoded = kept.and_then(|it| borsh::from_slice::<(Listing, Digest)>(&it).ok());
+        Ok(decoded.filter(|(listing, sum)| checksum(listing) == *sum).map(|(listing, _)| listing))
     }
 
     /// Whether its store has exactly the files of its inventory, whoever made that. `None` if it has
     /// no sound inventory.
     pub(crate) fn matches_inventory(&self) -> Result<Option<bool>, FolderError> {
-        self.listed_files().map(|files| self.holds_exactly(&files)).transpose()
+        self.listed_files()?.map(|files| self.holds_exactly(&files)).transpose()
     }
 
     /// The files of its inventory, whoever made that.
-    pub(crate) fn listed_files(&self) -> Option<Files> {
-        borsh::from_slice(&self.listing()?.0).ok()
+    pub(crate) fn listed_files(&self) -> Result<Option<Files>, FolderError> {
+        Ok(self.listing()?.and_then(|(files, _)| borsh::from_slice(&files).ok()))
     }
 
     fn holds_exactly(&self, files: &Files) -> Result<bool, FolderError> {
-        Ok(list(&self.store(), &self.store(), |_| None).map_err(self.unusable())? == *files)
+        let found = list(&self.store(), &self.store(), |_| None);
+        Ok(found.map_err(|it| unless_all_fail(&self.store(), it)).map_err(self.unusable())?
+            == *files)
     }
 
     /// The files of its inventory, if it has one that was made with `key`.
-    fn vouched_files(&self, key: &BackupKey) -> Option<Files> {
-        let (files, mac) = self.listing()?;
-        key.verifies(&files, &mac).then(|| borsh::from_slice(&files).ok())?
+    fn vouched_files(&self, key: &BackupKey) -> Result<Option<Files>, FolderError> {
+        let vouched = self.listing()?.filter(|(files, mac)| key.verifies(files, mac));
+        Ok(vouched.and_then(|(files, _)| borsh::from_slice(&files).ok()))
     }
 
     /// Lists in this backup the `store` that it has copied from `data`. A file that it shares with the
@@ -112,7 +122,8 @@ impl DataFolder {
             BackupKey::from_bytes(&it).ok_or(io::Error::other("it is damaged. Restart the replica"))
         });
         let key = key.map_err(|error| FolderError::Unusable(path, error))?;
-        let known = earlier.and_then(|earlier| earlier.vouched_files(&key)).unwrap_or_default();
+        let known =
+            earlier.and_then(|earlier| earlier.vouched_files(&key).ok()?).unwrap_or_default();
         let inode = |folder: &DataFolder, name: &str| {
             fs::metadata(folder.store().join(name)).map(|it| it.ino()).ok()
         };
@@ -128,11 +139,10 @@ impl DataFolder {
 
     /// Whether its store has just been restored, and is not exactly one that was backed up with `key`.
     pub fn holds_foreign_backup(&self, key: &BackupKey) -> Result<bool, FolderError> {
-        let is_restored = self.inventory().try_exists().map_err(self.unusable())?;
-        if !is_restored || !self.store().exists() {
+        if !exists(&self.inventory())? || !exists(&self.store())? {
             return Ok(false);
         }
-        let Some(vouched) = self.vouched_files(key) else { return Ok(true) };
+        let Some(vouched) = self.vouched_files(key)? else { return Ok(true) };
         match self.holds_exactly(&vouched) {
             Err(FolderError::Unusable(_, error)) if is_damage(&error) => Ok(true),
             holds => Ok(!holds?),
@@ -141,11 +151,9 @@ impl DataFolder {
 
     /// From now on the store is the replica's own, and changes.
     pub fn forget_inventory(&self) -> Result<(), FolderError> {
-        if !self.inventory().exists() {
-            return Ok(());
+        if directory::remove_file(&self.inventory()).map_err(self.unusable())? {
+            directory::sync(self.path()).map_err(self.unusable())?;
         }
-        fs::remove_file(self.inventory())
-            .and_then(|()| directory::sync(self.path()))
-            .map_err(self.unusable())
+        Ok(())
     }
 }

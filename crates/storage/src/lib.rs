@@ -1,9 +1,11 @@
 //! A replica's disk: the vote log, which makes its word durable, and the store, which holds what
 //! has been sealed. `ledgerline_replica::{Log, Store}` say what each must do.
 
+mod arrivals;
 mod aside;
 #[cfg(feature = "store")]
 mod backup;
+mod damage;
 mod data_folder;
 mod directory;
 mod inventory;
@@ -17,9 +19,9 @@ mod store;
 #[cfg(feature = "store")]
 mod upgrade;
 
-pub use aside::is_damage;
 #[cfg(feature = "store")]
 pub use backup::{Backup, BackupError, Rereading, Transfer, Unread};
+pub use damage::{Patience, is_damage, is_full, stays_unreadable, unless_all_fail};
 pub use data_folder::{DataFolder, FolderError, Owner};
 pub use log::{Condition, VoteLog};
 pub use marks::Marking;

@@ -5,7 +5,7 @@
 //! `mark-<signature>`, which only the replica can make. A store may lack it, since each of its rows has a
 //! MAC. There it only keeps another replica's from being taken for damaged, and emptied.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use ledgerline_protocol::FolderMark;
@@ -21,8 +21,11 @@ fn mark_named(name: &str) -> Option<FolderMark> {
     hex::FromHex::from_hex(name.strip_prefix(MARK_PREFIX)?).ok().map(FolderMark)
 }
 
-fn spare_in(folder: &Path) -> Option<FolderMark> {
-    fs::read(folder.join(SPARE_MARK)).ok()?.try_into().ok().map(FolderMark)
+fn spare_in(folder: &Path) -> Result<Option<FolderMark>, FolderError> {
+    let path = folder.join(SPARE_MARK);
+    let kept =
+        directory::read_unless_lost(&path).map_err(|it| FolderError::UnusableFile(path, it))?;
+    Ok(kept.and_then(|it| it.try_into().ok()).map(FolderMark))
 }
 
 /// What a log or a store that has no one else's mark says of itself.
@@ -47,15 +50,15 @@ impl DataFolder {
     }
 
     pub fn keep_spare_mark(&self, mark: FolderMark) -> Result<(), FolderError> {
-        if spare_in(&self.log()).is_some_and(|kept| kept.0 == mark.0) {
+        if spare_in(&self.log())?.is_some_and(|kept| kept.0 == mark.0) {
             return Ok(());
         }
         directory::replace_file(&self.log(), SPARE_MARK, &mark.0).map_err(self.unusable())
     }
 
     /// Whether its log has one, whoever made it.
-    pub fn has_spare_mark(&self) -> bool {
-        spare_in(&self.log()).is_some()
+    pub fn has_spare_mark(&self) -> Result<bool, FolderError> {
+        Ok(spare_in(&self.log())?.is_some())
     }
 
     /// Those of the log and of the store. It fails if either has another's mark.
@@ -69,7 +72,7 @@ impl DataFolder {
             let marks = Vec::from_iter(names.iter().filter_map(|name| mark_named(name)));
             match marks[..] {
                 [] if names.is_empty() => Ok(Marking::Empty),
-                [] if spare_in(&path).is_some_and(&is_ours) => Ok(Marking::Ours),
+                [] if spare_in(&path)?.is_some_and(&is_ours) => Ok(Marking::Ours),
                 [] => Ok(Marking::Lost),
                 _ if marks.iter().copied().all(&is_ours) => Ok(Marking::Ours),
                 _ => Err(FolderError::Unmarked(path)),

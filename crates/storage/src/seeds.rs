@@ -3,6 +3,7 @@
 //! - `parent`, in the child's folder: a link to the parent's folder.
 //! - `seeds/<child>-<epoch>`, in the parent's: a copy of its store, whose files the child links into its own folder.
 //! - `row-check`, in the parent's: a MAC that shows whether the child's key could read that copy.
+//! - `child-<number>-has-begun`, in the parent's: an empty file, which outlasts a loss of the child's folder.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -10,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_protocol::{Epoch, RowKey, ShardId};
 
+use crate::data_folder::exists;
 use crate::{DataFolder, FolderError, Owner, directory};
 
 pub(crate) const FOLDER: &str = "seeds";
@@ -30,6 +32,10 @@ pub(crate) fn in_folder(folder: &Path, child: ShardId) -> Vec<Seed> {
     let mut seeds = Vec::from_iter(entries.flatten().filter_map(seed));
     seeds.sort();
     seeds
+}
+
+fn note_of_beginning(parent: &Path, child: ShardId) -> PathBuf {
+    parent.join(format!("child-{}-has-begun", child.0))
 }
 
 /// No row has an empty name.
@@ -116,6 +122,22 @@ impl DataFolder {
         }
     }
 
+    /// Leaves word in the parent's folder, if that is still there, that this seat of `child` may have signed something.
+    pub fn note_beginning(&self, child: ShardId) -> Result<(), FolderError> {
+        let parent = self.path().join(PARENT);
+        let note = note_of_beginning(&parent, child);
+        if !exists(&parent)? || exists(&note)? {
+            return Ok(());
+        }
+        let noted = fs::File::create(note).and_then(|_| directory::sync(&parent));
+        noted.map_err(|error| FolderError::Unusable(parent, error))
+    }
+
+    /// Whether the folder `parent` has that word.
+    pub fn has_begun_from(parent: &Path, child: ShardId) -> Result<bool, FolderError> {
+        exists(&note_of_beginning(parent, child))
+    }
+
     /// Those that are meant for `child`, oldest first. A parent that cannot be read has left none.
     pub fn seeds(&self, child: ShardId) -> Vec<Seed> {
         in_folder(&self.path().join(PARENT).join(FOLDER), child)
@@ -132,7 +154,7 @@ impl DataFolder {
                 fs::remove_dir_all(&taken)?;
             }
             crate::backup::copy_store(&seed.path, &taken, Some(&seed.path))
-                .map_err(std::io::Error::other)?;
+                .map_err(crate::BackupError::into_io)?;
             // A backup that waits for a seal has its links there, and will make them again.
             let _ = fs::remove_dir_all(store.join(directory::FROZEN));
             fs::rename(taken, &store)?;

@@ -9,6 +9,7 @@ mod ballast;
 mod batch;
 mod census;
 pub(crate) mod checksums;
+mod errors;
 mod fetching;
 mod flusher;
 mod gaps;
@@ -23,6 +24,7 @@ mod scanning;
 mod seeding;
 pub(crate) mod space;
 mod upkeep;
+mod verifying;
 mod vouching;
 mod waiting;
 mod warmth;
@@ -39,13 +41,13 @@ use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{Epoch, Level, RowKey, ShardId};
 use ledgerline_replica::{Change, Newest, Scanned, Snapshot, Space, Store, StoreError, Visit};
-use rocksdb::{DB, ErrorKind, IteratorMode, ReadOptions};
-use rustix::io::Errno;
+use rocksdb::{DB, IteratorMode, ReadOptions};
 
 use crate::{DataFolder, Pool, aside, directory};
 use backlog::Backlog;
 use batch::{Batch, get_through, scan_through};
 use census::Census;
+use errors::{classify, failed};
 use fetching::Fetching;
 use flusher::{Flusher, Occasion};
 use gaps::{Gaps, State, Survey};
@@ -312,9 +314,11 @@ impl RocksStore {
         // A new gauge holds none, so any that was left would only keep merges from their room.
         ballast::release(directory);
         directory::create(directory).map_err(failed)?;
-        manifest::drop_torn_end(directory).map_err(failed)?;
+        manifest::drop_torn_end(directory)?;
         manifest::check(directory)?;
-        let (options, cache) = options::options_for(directory, removal);
+        let (mut options, cache) = options::options_for(directory, removal);
+        // RocksDB would take a `CURRENT` that it may not look up for none, and then call the other files corrupt.
+        options.create_if_missing(!directory.join("CURRENT").try_exists().map_err(failed)?);
         let rocks = DB::open(&options, directory).map_err(classify)?;
         RocksStore::new(rocks, Some(row_key), Upkeep::new(cache, cache_bytes, removal))
     }
@@ -622,36 +626,6 @@ impl Store for RocksStore {
 
     fn check(&self) -> Result<(), StoreError> {
         self.database.failure.get().cloned().map_or(Ok(()), Err)
-    }
-}
-
-fn classify(error: rocksdb::Error) -> StoreError {
-    // RocksDB calls a file that it has lost or cannot read an I/O error, but the rest of the disk may be working.
-    // It says what it was doing, the path, and why that failed, in words or by number.
-    let text = error.as_ref();
-    let doing = text.split(": ").find(|it| it.to_lowercase().starts_with("while ")).unwrap_or("");
-    let is_why = |errno: Errno| {
-        let why = io::Error::from(errno).to_string();
-        why.split(" (").next().is_some_and(|why| text.contains(why))
-            || text.contains(&format!("error({})", errno.raw_os_error()))
-    };
-    let is_unreadable =
-        (doing.contains("read") || doing.contains("stat ") || text.contains("accessing file"))
-            && aside::UNREADABLE.into_iter().any(is_why);
-    let is_lost = [Errno::NOENT, Errno::UCLEAN, Errno::BADMSG].into_iter().any(is_why);
-    if is_lost || is_unreadable || error.kind() == ErrorKind::Corruption {
-        StoreError::Damaged(error.into_string())
-    } else if is_why(Errno::NOSPC) {
-        StoreError::NoRoom(error.into_string())
-    } else {
-        StoreError::Failed(error.into_string())
-    }
-}
-
-fn failed(error: io::Error) -> StoreError {
-    match error.kind() {
-        io::ErrorKind::StorageFull => StoreError::NoRoom(error.to_string()),
-        _ => StoreError::Failed(error.to_string()),
     }
 }
 

@@ -58,7 +58,8 @@ impl Upgrading {
 
     /// `None` if it has none, or a damaged one.
     pub fn store(&self) -> Result<Option<RocksStore>, StoreError> {
-        if !self.folder.store().join("CURRENT").exists() {
+        let current = self.folder.store().join("CURRENT");
+        if !current.try_exists().map_err(|it| StoreError::Failed(it.to_string()))? {
             return Ok(None);
         }
         match RocksStore::open_read_only(&self.folder.store()) {

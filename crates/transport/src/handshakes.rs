@@ -33,12 +33,12 @@ impl Handshakes {
         self.0.first_key_value().map(|(id, handshake)| (handshake.deadline, *id))
     }
 
-    /// If there are too many: the oldest from the host that has the most. A host that floods the
-    /// port then pushes out only its own.
     pub fn surplus(&self) -> Option<ConnectionId> {
-        if self.0.len() <= HANDSHAKES {
-            return None;
-        }
+        (self.0.len() > HANDSHAKES).then(|| self.first_to_go())?
+    }
+
+    /// The oldest from the host that has the most. A host that floods the port then pushes out only its own.
+    pub fn first_to_go(&self) -> Option<ConnectionId> {
         let mut hosts: HashMap<IpAddr, (usize, Reverse<ConnectionId>)> = HashMap::default();
         for (id, handshake) in &self.0 {
             if let Some(caller) = handshake.caller {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use ledgerline_commands::failure::{Exit, Failure};
-use ledgerline_commands::output::{say, say_json};
+use ledgerline_commands::output::{say, say_json, write_through};
 use ledgerline_harbor::ClaimId;
 use ledgerline_mirror::{Database, Kept, KeptReceipts};
 use ledgerline_protocol::encode;
@@ -48,8 +48,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let keep = |name: String, bytes: &[u8]| {
         let Some(folder) = &arguments.keep else { return Ok(()) };
-        let kept = fs::create_dir_all(folder).and_then(|()| fs::write(folder.join(name), bytes));
-        kept.with_context(|| format!("cannot write in {}", folder.display()))
+        fs::create_dir_all(folder)
+            .with_context(|| format!("cannot write in {}", folder.display()))?;
+        write_through(&folder.join(name), bytes)
     };
     if writes.iter().any(|(_, kept)| matches!(kept, Kept::Receipt(_))) {
         keep(

@@ -1,5 +1,7 @@
 //! A remittance, like any file that a command writes, is on disk before it is said to be.
 
+use std::os::unix::fs::MetadataExt;
+
 use super::Desk;
 use crate::common::assert_fails_with;
 use crate::common::shell::{GATEWAY, compile_disk};
@@ -22,4 +24,11 @@ fn no_file_is_said_to_be_written_until_its_name_is_on_disk() {
     }
     desk.said("x12 remit /dev/null");
     desk.said("x12 remit /dev/stdout");
+}
+
+#[test]
+fn a_new_remittance_is_private_since_it_names_patients() {
+    let desk = Desk::new(&harbor_plan(1, 8));
+    desk.said("x12 remit paid.835");
+    assert_eq!(desk.file("paid.835").metadata().unwrap().mode() & 0o777, 0o600);
 }

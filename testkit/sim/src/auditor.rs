@@ -220,7 +220,7 @@ impl Auditor {
         let history = first.map_or(Digest::default(), |(report, _)| report.history);
         let on_ids = self
             .seal(self.charter.sealer(shard, epoch - 1), epoch - 1)
-            .map(|last| ids.report_after(&last));
+            .map(|last| ids.report_after(&last).made_by(shard, &self.charter));
         Report { shard, history, ..on_ids.unwrap_or(ids.report(shard, epoch, Digest::default())) }
     }
 

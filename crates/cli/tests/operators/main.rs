@@ -6,6 +6,7 @@ mod backup;
 #[path = "../common/mod.rs"]
 mod common;
 mod crashes;
+mod disk_errors;
 mod freezing;
 mod full_disk;
 mod hostile_wire;
@@ -22,6 +23,7 @@ mod replica_process;
 mod splitting;
 mod steady_state;
 mod threads;
+mod unprivileged;
 mod upgrades;
 #[path = "../../../storage/tests/storage/volume.rs"]
 mod volume;

@@ -171,3 +171,25 @@ async fn a_seed_can_be_taken_again_until_every_seat_of_the_child_has_the_data() 
     let folder = DataFolder::open(&cluster.data_dir(victim)).unwrap();
     crate::common::eventually("the seed is deleted", || folder.seeds(CHILD).is_empty());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seat_of_a_child_that_has_run_cannot_be_founded_again() {
+    let (mut cluster, seat) = (start(Plan::new(1, 8)), replica(1, 0));
+    let chain = split(&mut cluster).await;
+    cluster.kill(seat).unwrap();
+    fs::remove_dir_all(cluster.data_dir(seat)).unwrap();
+    let paths = [
+        cluster.dir().join("v2"),
+        cluster.replica_key_path(seat),
+        cluster.data_dir(seat),
+        cluster.data_dir(replica(0, 0)),
+    ];
+    let [charter, key, data, parent] = paths.map(|it| it.display().to_string());
+    fs::write(&charter, chain.to_toml()).unwrap();
+    let flags = ["--charter", &charter, "--key", &key, "--data", &data, "--parent", &parent];
+    assert_fails_with(
+        &ledgerline(["replica", "--found"].iter().chain(&flags)),
+        "founded only once",
+    );
+    assert!(!cluster.data_dir(seat).exists());
+}

@@ -2,14 +2,12 @@
 //! replacements names keys that no longer answer for anything.
 
 use std::error::Error;
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::fs;
 use std::path::Path;
 
+use ledgerline_files::{Readers, Target};
 use ledgerline_protocol::Charter;
 use ledgerline_transport::read_charter;
-use tempfile::NamedTempFile;
 
 /// Adds a verified `chain` to the file at `path`, if what is there is the beginning of it. No call fails for this.
 pub(super) fn extend(path: &Path, chain: &Charter) {
@@ -21,20 +19,11 @@ pub(super) fn extend(path: &Path, chain: &Charter) {
 
 fn try_to_extend(path: &Path, chain: &Charter) -> Result<(), Box<dyn Error>> {
     let path = fs::canonicalize(path)?;
-    let (old, folder) = (path.metadata()?, path.with_file_name(""));
-    if !old.is_file() {
-        return Err("it is not a plain file".into());
-    }
+    let target = Target::at(&path, Readers::All)?;
     // Another client may have come further, or someone may have put another consortium's there.
     let kept = read_charter(&path)?;
     if chain.chain().skip(1).all(|it| it.terms() != kept.terms()) {
         return Ok(());
     }
-    let mut draft = NamedTempFile::new_in(&folder)?;
-    draft.write_all(chain.to_toml().as_bytes())?;
-    fchown(&draft, Some(old.uid()), Some(old.gid()))?;
-    draft.as_file().set_permissions(old.permissions())?;
-    draft.as_file().sync_all()?;
-    draft.persist(&path)?;
-    Ok(File::open(folder)?.sync_all()?)
+    Ok(target.replace(chain.to_toml().as_bytes())?)
 }

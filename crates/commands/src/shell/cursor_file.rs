@@ -7,9 +7,10 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use ledgerline_client::Cursor;
+use ledgerline_files::{Readers, Target, sync_file};
 use tempfile::NamedTempFile;
 
-use crate::output::{Replaced, sync_file};
+use crate::output::cannot_write;
 
 pub struct CursorFile {
     path: PathBuf,
@@ -32,7 +33,7 @@ impl CursorFile {
     /// With the place that it holds, if it exists.
     pub fn open(path: PathBuf) -> anyhow::Result<(CursorFile, Option<Cursor>)> {
         let read = || {
-            let file = Replaced::at(&path).and_then(|_| File::open(&path))?;
+            let file = Target::at(&path, Readers::Owner).and_then(|_| File::open(&path))?;
             lock(&file)?;
             if file.metadata()?.ino() != path.metadata()?.ino() {
                 return Err(in_use());
@@ -49,16 +50,17 @@ impl CursorFile {
 
     pub fn draft(&self, cursor: &Cursor) -> anyhow::Result<NamedTempFile> {
         let write = || -> io::Result<_> {
-            let folder = std::path::absolute(&self.path)?.with_file_name("");
-            let mut file = NamedTempFile::new_in(folder)?;
+            let target = Target::at(&self.path, Readers::Owner)?;
+            let mut file = target.draft()?;
             lock(file.as_file())?;
             file.write_all(format!("{cursor}\n").as_bytes())?;
-            file.as_file().sync_data().map(|()| file)
+            target.make_ready(file.as_file()).map(|()| file)
         };
         write().with_context(|| self.cannot_write())
     }
 
-    /// The file is replaced whole, so a kill or a power cut leaves the old place or the new one.
+    /// The file is replaced whole, so a kill or a power cut leaves the old place or the new one. The old one only
+    /// repeats changes, so the name is not synced again.
     pub fn keep(&mut self, draft: NamedTempFile) -> anyhow::Result<()> {
         let kept = match self.locked {
             Some(_) => draft.persist(&self.path).map_err(io::Error::from),
@@ -78,6 +80,6 @@ impl CursorFile {
     }
 
     fn cannot_write(&self) -> String {
-        format!("cannot write {}", self.path.display())
+        cannot_write(&self.path)
     }
 }

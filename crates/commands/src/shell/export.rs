@@ -19,6 +19,7 @@ use futures::future::try_join_all;
 use ledgerline_client::{
     Epoch, Error, Expiry, Key, KeyRange, RangeRead, Transaction, Value, limits,
 };
+use ledgerline_files::sync_file;
 use serde_json::json;
 
 use self::drafts::{Drafts, cut};
@@ -26,7 +27,7 @@ use self::lines::{Lines, Record};
 use super::member::Member;
 use super::pages::{Pages, range_under};
 use super::read::outlasted_snapshot;
-use crate::output::{Stdout, count, progress_bar, reader_has_gone, say, say_json, sync_file};
+use crate::output::{Stdout, count, progress_bar, reader_has_gone, say, say_json};
 
 #[derive(clap::Args)]
 pub struct Arguments {

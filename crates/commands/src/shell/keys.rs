@@ -13,7 +13,7 @@ use serde_json::json;
 
 use self::steps::{not_saved, require_member, save, tell};
 use super::member::Member;
-use crate::output::{count, printable, write_file};
+use crate::output::{count, printable, write_private_file};
 
 // `More` are the application's actions.
 #[derive(clap::Args)]
@@ -128,7 +128,7 @@ pub async fn run<More: clap::Subcommand>(
             require_member(member, &peer)?;
             let is_theirs = vault.current(&peer).await?.to_string().eq_ignore_ascii_case(to.trim());
             ensure!(is_theirs, "that is not the key that {peer} has in use");
-            write_file(&file, member.application.give_back(vault, &peer).await?)
+            write_private_file(&file, member.application.give_back(vault, &peer).await?)
         }
         Action::Recover { peer, file, consent } => {
             require_member(member, &peer)?;

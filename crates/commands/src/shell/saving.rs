@@ -11,7 +11,7 @@ use ledgerline_protocol::{ProofKind, Verifier, encode};
 
 use super::member::Member;
 use crate::failure::{Exit, Failure};
-use crate::output::{say, say_json, write_file};
+use crate::output::{say, say_json, write_private_file};
 use crate::verify;
 
 #[derive(clap::Args)]
@@ -140,6 +140,6 @@ fn set_aside_if_foreign(member: &Member, name: &Path) -> anyhow::Result<()> {
 /// Writes a file that `ledgerline verify` takes.
 pub fn keep(name: &Path, extension: &str, value: &impl BorshSerialize) -> anyhow::Result<PathBuf> {
     let path = name.with_added_extension(extension);
-    write_file(&path, encode(value))?;
+    write_private_file(&path, encode(value))?;
     Ok(path)
 }

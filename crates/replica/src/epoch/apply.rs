@@ -91,13 +91,7 @@ fn spread(cx: &Context) -> Duration {
 /// Whether a verified seal may go into our store. If it is a later one, and cannot follow from our last,
 /// then 4 replicas have forgotten a history, and nothing that they say is a reason to change ours.
 pub(crate) fn check_chain(cx: &mut Context, seal: &Seal) -> bool {
-    let is_broken = |ours: &&Seal| {
-        let (ours, theirs) = (&ours.report, &seal.report);
-        let is_unchained = theirs.epoch == ours.epoch + 1 && theirs.previous != ours.digest();
-        let began_otherwise = ours.first_used > Epoch(0) && theirs.first_used != ours.first_used;
-        // Keys that have long been retired could sign anything about an earlier epoch.
-        is_unchained || (began_otherwise && theirs.epoch > ours.epoch)
-    };
+    let is_broken = |ours: &&Seal| ours.report.is_contradicted_by(&seal.report, &cx.charter);
     let Some(ours) = cx.ledger.metadata().seal.as_ref().filter(is_broken) else { return true };
     match ours.clone().verify(&mut cx.verifier) {
         Ok(_) => cx.ledger.note_fork(),

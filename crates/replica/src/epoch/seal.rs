@@ -76,7 +76,7 @@ fn close_through(cx: &mut Context, table: &mut Table, epoch: Epoch) {
 /// The report on `ids` as those of the epoch after the applied one.
 fn next_report(cx: &Context, ids: &SealedIds) -> Report {
     match &cx.ledger.metadata().seal {
-        Some(applied) => Report { shard: cx.me.shard, ..ids.report_after(&applied.report) },
+        Some(applied) => ids.report_after(&applied.report).made_by(cx.me.shard, &cx.charter),
         None => ids.report(cx.me.shard, cx.ledger.origin() + 1, Digest::default()),
     }
 }

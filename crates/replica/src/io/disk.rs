@@ -211,6 +211,9 @@ pub enum StoreError {
     /// Its contents cannot be trusted. Empty it and start the replica again, which refills it.
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// A read has failed in a way that may pass. Start the replica again, on the same store unless that persists.
+    #[error("the store cannot be read: {0}")]
+    Unreadable(String),
     /// It has lost a row that every start writes anew. Start the replica again, on the same store.
     #[error("the store has lost rows that were written since the last start")]
     LostScratch,

@@ -154,7 +154,7 @@ impl Readings {
     /// Reads each file of `backup` that has no reading, and names those that are damaged.
     pub fn complete(&mut self, backup: &DataFolder, scratch: &Path) -> Result<Vec<String>> {
         let (store, mut damaged) = (backup.store(), Vec::new());
-        let listed = backup.listed_files().ok_or(BackupError::NoInventory)?;
+        let listed = backup.listed_files()?.ok_or(BackupError::NoInventory)?;
         let mut names = aside::contents(&store).map_err(at(&store))?;
         names.sort();
         if !names.iter().eq(listed.keys()) {

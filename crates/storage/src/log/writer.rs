@@ -133,7 +133,7 @@ impl Writer {
         if let Some(chore) = self.chore.take_if(|chore| chore.is_finished()) {
             match chore.join().map_err(|_| io::Error::other("the log's chore panicked"))? {
                 // The tail's blocks were set aside, so it takes records until a later chore has room.
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+                Err(error) if crate::is_full(&error) => {}
                 done => {
                     let Done { first, made } = done?;
                     (self.first_on_disk, self.next) = (first, self.next.take().or(made));

@@ -60,7 +60,7 @@ fn is_sound_table(table: &Path, scratch: &Path) -> Result<bool, StoreError> {
     let kept = DB::repair(&options, scratch)
         .and_then(|()| DB::open_for_read_only(&options, scratch, false)?.live_files());
     match kept.map_err(classify) {
-        Err(StoreError::Damaged(_)) => Ok(false),
+        Err(StoreError::Damaged(_) | StoreError::Unreadable(_)) => Ok(false),
         kept => Ok(!kept?.is_empty()),
     }
 }

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use ledgerline_replica::StoreError;
 
 use super::checksums::checksum;
+use super::errors::{failed, unread};
 use super::options::BACKGROUND_JOBS;
 
 /// No record crosses the end of a block.
@@ -34,12 +35,18 @@ const BEGINNINGS: RangeInclusive<u8> = 1..=2;
 /// records may be there without the first.
 const RECORDS_OF_A_SYNC: usize = BACKGROUND_JOBS as usize + 1;
 
-/// What cannot be read here is left for RocksDB to complain of.
-fn read(store: &Path) -> (PathBuf, Vec<u8>) {
-    let name = fs::read_to_string(store.join("CURRENT")).unwrap_or_default();
-    let path = store.join(name.trim_end());
-    let manifest = fs::read(&path).unwrap_or_default();
-    (path, manifest)
+/// A manifest that is missing, or that `CURRENT` does not name, is left for RocksDB to complain of.
+fn read(store: &Path) -> Result<(PathBuf, Vec<u8>), StoreError> {
+    let read = |path: &Path| match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        read => read.map_err(|error| unread(path, error)),
+    };
+    let current = read(&store.join("CURRENT"))?;
+    let name = str::from_utf8(&current).unwrap_or_default().trim_end();
+    let is_named = name.strip_prefix("MANIFEST-").is_some_and(|it| it.parse::<u64>().is_ok());
+    let path = store.join(name);
+    let manifest = if is_named { read(&path)? } else { Vec::new() };
+    Ok((path, manifest))
 }
 
 /// A power cut can leave zeros at the end.
@@ -48,8 +55,8 @@ fn written(manifest: &[u8]) -> usize {
 }
 
 /// Drops the last write, if a sector of it was never written. That leaves the store as it was a moment earlier.
-pub fn drop_torn_end(store: &Path) -> io::Result<()> {
-    let (path, manifest) = read(store);
+pub fn drop_torn_end(store: &Path) -> Result<(), StoreError> {
+    let (path, manifest) = read(store)?;
     let (end, written) = (sound(&manifest), written(&manifest));
     let (first, others) =
         manifest.split_at((end + 1).next_multiple_of(SECTOR_BYTES).min(manifest.len()));
@@ -61,7 +68,8 @@ pub fn drop_torn_end(store: &Path) -> io::Result<()> {
     let is_torn = end < manifest.len()
         && sectors.any(|sector| sector.iter().all(|byte| *byte == 0))
         && (end..written).filter(begins_a_record).nth(RECORDS_OF_A_SYNC - 1).is_none();
-    if is_torn { File::options().write(true).open(path)?.set_len(end as u64) } else { Ok(()) }
+    let cut = || File::options().write(true).open(path)?.set_len(end as u64);
+    if is_torn { cut().map_err(failed) } else { Ok(()) }
 }
 
 /// How many of its first bytes are sound records, or the ends of blocks that have no room for one.
@@ -85,7 +93,7 @@ fn sound_record(bytes: &[u8]) -> Option<usize> {
 }
 
 pub fn check(store: &Path) -> Result<(), StoreError> {
-    let (_, manifest) = read(store);
+    let (_, manifest) = read(store)?;
     let mut kinds = manifest[..written(&manifest)].chunks(BLOCK_BYTES).flat_map(types);
     match kinds.find(|kind| !TYPES.contains(kind)) {
         Some(kind) => Err(StoreError::Damaged(format!("its manifest has a record of type {kind}"))),

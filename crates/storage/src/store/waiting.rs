@@ -9,11 +9,11 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ledgerline_replica::StoreError;
 use rocksdb::{DB, WriteBatch, properties};
 
+use super::Database;
+use super::errors::resumes_after;
 use super::options::{MEMTABLE_BYTES, write_options};
-use super::{Database, classify};
 use crate::directory::unused_bytes;
 
 const TRY_EVERY: Duration = Duration::from_millis(200);
@@ -58,7 +58,7 @@ impl Database {
     ) -> Option<()> {
         let Waiting { threads, hurried, past_errors } = &self.waiting;
         let must_wait = |result: &Result<(), rocksdb::Error>| {
-            matches!(result.clone().map_err(classify), Err(StoreError::NoRoom(_)))
+            result.as_ref().is_err_and(resumes_after)
                 && hurried.load(SeqCst) == 0
                 && !self.backlog.is_full()
                 && self.failure.get().is_none()

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use ledgerline_protocol::{ConsortiumId, Epoch, SecretKey, ShardId};
-use ledgerline_replica::{Change, Store, StoreError};
+use ledgerline_replica::{Change, Flaw, Store, StoreError};
 use ledgerline_storage::{DataFolder, Owner, RocksStore, Seed};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -187,4 +187,28 @@ fn a_parent_that_has_lost_its_folder_needs_no_room_for_a_second_seed() {
     let mut restored = RocksStore::open(store, row_key()).unwrap();
     assert!(restored.leave_seed(ShardId(1), Epoch(1), true), "it waits for room");
     assert!(!restored.leave_seed(ShardId(1), Epoch(1), false), "the split may need this seed");
+}
+
+#[test]
+fn remains_that_cannot_be_listed_are_kept_as_long_as_a_logs() {
+    let data = TempDir::new().unwrap();
+    assert!(!DataFolder::may_have_votes(data.path()));
+    let unlistable = data.path().join("damaged-1");
+    fs::write(&unlistable, "").unwrap();
+    assert!(DataFolder::may_have_votes(&unlistable));
+}
+
+#[test]
+fn a_store_with_a_wrong_byte_or_another_key_does_not_verify() {
+    let directory = TempDir::new().unwrap();
+    drop(filled(directory.path(), 1));
+    let verify = |key| RocksStore::verify_whole(directory.path(), &key, || true);
+    let is_damaged = |key| matches!(verify(key), Err(Flaw::Store(StoreError::Damaged(_))));
+    assert_eq!(verify(row_key()), Ok(None));
+    assert!(is_damaged(SecretKey::from_seed([99; 32]).row_key()));
+    let blobs = directory.path().join(&Image::take(directory.path()).names(".blob")[0]);
+    let mut bytes = fs::read(&blobs).unwrap();
+    bytes[500_000] ^= 1;
+    fs::write(blobs, bytes).unwrap();
+    assert!(is_damaged(row_key()));
 }

@@ -3,11 +3,13 @@
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{Party, ReplicaId};
 use mio::net::TcpStream;
 use mio::{Interest, Token};
+use rustix::process::{Resource, getrlimit};
 
 use super::{Endpoint, Event, Timer};
 use crate::bounds::{
@@ -22,6 +24,9 @@ use crate::stream::Stream;
 use crate::{Rejection, socket};
 
 const ACCEPTS_PER_POLL: usize = 64;
+
+/// The share of the descriptors that callers may have. A store keeps up to a quarter open, and opens more to merge.
+const CALLERS_EIGHTHS: u64 = 5;
 
 /// How soon to look again at what no event announces: a name lookup, or free descriptors.
 const RECHECK_AFTER: Duration = Duration::from_millis(10);
@@ -62,7 +67,9 @@ impl Endpoint {
         for _ in 0..ACCEPTS_PER_POLL {
             let Some(listener) = &self.listener else { return };
             let begun = match listener.accept() {
-                Ok((socket, remote)) => self.begin(socket, remote, Stage::Accepting),
+                Ok((socket, remote)) => self
+                    .find_descriptor(socket)
+                    .and_then(|socket| self.begin(socket, remote, Stage::Accepting)),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.accept_scheduled = false;
                     return;
@@ -80,6 +87,22 @@ impl Endpoint {
             }
         }
         self.schedule(Duration::ZERO, Timer::Accept);
+    }
+
+    /// Callers never get the descriptors that are kept for files and dials, since a store that cannot open a file stops
+    /// its replica. Once the others are used up, a caller can only take the place of one that has yet to prove itself.
+    fn find_descriptor(&mut self, socket: TcpStream) -> Result<TcpStream, Fault> {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let is_for_callers = |it: &TcpStream| (it.as_raw_fd() as u64) < limit / 8 * CALLERS_EIGHTHS;
+        if is_for_callers(&socket) {
+            return Ok(socket);
+        }
+        let none_left = || io::Error::other(format!("the limit of {limit} open files is too low"));
+        let displaced = self.handshakes.first_to_go().ok_or_else(none_left)?;
+        self.close(displaced, Fault::Displaced);
+        // A copy gets the lowest descriptor that is free.
+        let moved = TcpStream::from_std(std::net::TcpStream::from(socket).try_clone()?);
+        Ok(Some(moved).filter(is_for_callers).ok_or_else(none_left)?)
     }
 
     fn dial(&mut self, replica: ReplicaId) {

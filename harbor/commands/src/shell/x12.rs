@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use ledgerline_client::Error::Conflict;
 use ledgerline_client::parse_time;
 use ledgerline_commands::failure::Failure;
-use ledgerline_commands::output::{count, printable, progress_bar, say, say_json, sync_file};
+use ledgerline_commands::output::{count, printable, progress_bar, say, say_json, write_through};
 use ledgerline_commands::shell::member::Member;
 use ledgerline_harbor::x12::{self, Remit, Remitted, Unmapped, Written};
 use ledgerline_harbor::{
@@ -80,12 +80,6 @@ pub async fn run(member: &Member, Arguments { command }: Arguments) -> anyhow::R
     }
 }
 
-fn write(path: &Path, text: &str) -> anyhow::Result<()> {
-    fs::write(path, text)
-        .and_then(|()| sync_file(path))
-        .with_context(|| format!("cannot write {}", path.display()))
-}
-
 fn is_same_file(one: &Path, other: &Path) -> bool {
     fs::canonicalize(one).is_ok_and(|one| fs::canonicalize(other).is_ok_and(|other| one == other))
 }
@@ -108,7 +102,7 @@ async fn submit(member: &Member, arguments: Submitting) -> anyhow::Result<()> {
         "nothing was billed: the 999 would overwrite {}",
         file.display()
     );
-    write(&ack, &acknowledge(&interchanges, member.client.now().date()))?;
+    write_through(&ack, acknowledge(&interchanges, member.client.now().date()))?;
 
     let tally = bill(member, &x12::File::new(&interchanges), &directory).await?;
     conclude(member, &interchanges, &tally, &ack)
@@ -272,8 +266,9 @@ async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
     }
     let posted = (!paths.is_empty()).then_some(posted);
     let remit = Remit { since, before, with, directory, posted };
-    let keep =
-        |all: &[Remitted]| write(&file, &String::from_iter(all.iter().map(|it| it.text.as_str())));
+    let keep = |all: &[Remitted]| {
+        write_through(&file, String::from_iter(all.iter().map(|it| it.text.as_str())))
+    };
     let written = remit.write(&member.client, member.options(), keep).await;
     let Written { remittances: all, end } =
         written.map_err(|error| error.downcast().map_or_else(|it| it, advised))?;

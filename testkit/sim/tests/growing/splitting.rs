@@ -6,8 +6,8 @@ use std::rc::Rc;
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::{Breadth, Done, Goal, ReadError};
 use ledgerline_protocol::{
-    Answer, Check, Draft, Epoch, FeedQuery, Key, KeyRange, MemberId, Peer, Phase, Place, Query,
-    Refusal, ReplicaId, Reply, Request, Row, Scan, ShardId, Statement, TableTerms, Target,
+    Answer, Check, Draft, Epoch, FeedQuery, Key, KeyRange, Level, MemberId, Peer, Phase, Place,
+    Query, Refusal, ReplicaId, Reply, Request, Row, Scan, ShardId, Statement, TableTerms, Target,
     Timestamp, Timing, Version, Violation, Write, scan_version,
 };
 use ledgerline_replica::Event;
@@ -556,4 +556,38 @@ fn and_it_outlives_one_of_each() {
         world.run_within(ms(120_000), |world| CHILD.replicas().all(|it| serves(world, it)));
     assert!(has_recovered, "the child has stopped for good");
     assert_has_what_was_missed(world);
+}
+
+/// As if five operators had founded the child a second time, on the same seeds. A world allows only one history, so
+/// the survivor's disk comes from another.
+#[test]
+fn the_survivor_of_a_child_that_was_founded_again_stops_and_keeps_its_data() {
+    let (survivor, mut setup) = (replica(1, 1), Setup { level: Level::FOURTH, ..Setup::default() });
+    setup.timing.retention_epochs = 64;
+    let with_child = || {
+        let mut world = filled(setup.clone());
+        let begins = split(&mut world);
+        run_to(&mut world, begins);
+        until_serving(&mut world, CHILD.replicas());
+        world
+    };
+    let mut first = with_child();
+    let key = key_in(&first, CHILD);
+    let header = write(&mut first, &key, "saved");
+    first.run_until_sealed(header.ts() + ms(5_000));
+    let (image, row) = (first.disk_image(survivor), first.stored_row(survivor, &key));
+
+    for is_used in [false, true] {
+        let mut second = with_child();
+        second.take_over(survivor);
+        run_to(&mut second, first.now());
+        if is_used {
+            write(&mut second, &key, "other");
+        }
+        second.run_for(200 * second.charter().timing().epoch());
+        second.roll_back(survivor, &image);
+        second.start(survivor);
+        let has_stopped = second.run_within(ms(20_000), |world| world.phase(survivor).is_none());
+        assert_eq!((has_stopped, second.stored_row(survivor, &key)), (true, row.clone()));
+    }
 }

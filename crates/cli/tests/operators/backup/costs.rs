@@ -13,7 +13,8 @@ use ledgerline_storage::{Backup, BackupError, Rereading, RocksStore, Transfer};
 
 use super::{check, restore, rot, rot_file, series, take, text};
 use crate::common::{
-    TestCluster, assert_fails_with, eventually, files_in, ledgerline, printed_by, replica,
+    TestCluster, assert_fails_with, contents_of, eventually, files_in, ledgerline, printed_by,
+    replica,
 };
 
 const DOCUMENT_BYTES: u64 = 4_000;
@@ -242,4 +243,29 @@ fn a_store_that_has_lost_a_file_or_its_end_is_not_backed_up() {
         fs::write(&file, bytes).unwrap();
     }
     stopped.take(0).unwrap();
+}
+
+/// Any way of reading less than all leaves some file unread, and rot may choose that one.
+#[test]
+#[should_panic(expected = "bug 640:")]
+fn a_backup_that_is_confirmed_can_be_restored_whatever_has_rotted_since_the_last() {
+    let stopped = Stopped::new();
+    stopped.add(0..100);
+    stopped.take(0).unwrap();
+    rot_file(&newest_blob_file(stopped.newest().join("store")));
+    stopped.take(0).unwrap();
+    let checked = Backup::open(&stopped.series).unwrap().check_files();
+    assert!(checked.is_ok(), "bug 640: {checked:?}");
+}
+
+#[test]
+fn a_backup_is_restored_beside_the_vote_log_of_a_replica_that_has_emptied_its_store() {
+    let stopped = Stopped::new();
+    stopped.take(0).unwrap();
+    let (store, log) = (stopped.data.join("store"), contents_of(&stopped.data.join("log")));
+    fs::remove_dir_all(&store).unwrap();
+    drop(RocksStore::open(&store, stopped.cluster.replica_key(replica(0, 0)).row_key()).unwrap());
+    printed_by(&restore(&stopped.series, &stopped.data));
+    assert_eq!(contents_of(&stopped.data.join("log")), log);
+    assert_fails_with(&restore(&stopped.series, &stopped.data), "is not empty");
 }

@@ -214,7 +214,7 @@ fn write_note(listings: &Listings, drafts: &Drafts, file: &File) -> anyhow::Resu
     let note = serde_json::to_vec(&Note { bytes: file.metadata()?.len(), cursors })?;
     let mut draft = drafts.open(&drafts.corrected)?;
     let mut write = || -> io::Result<()> {
-        file.sync_data()?;
+        drafts.sync(file)?;
         cut(&draft, 0).and_then(|()| draft.write_all(&note))?;
         fs::rename(&drafts.corrected, &drafts.note)
     };

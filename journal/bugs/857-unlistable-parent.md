@@ -1,0 +1,12 @@
+# 857. A replica did not start under a folder that it could not list
+
+**How it showed.** An independent check of an ordinary user's first steps put the data folder under one of mode 711. The
+start, `backup take`, `keygen` and `x12 remit` all failed there.
+
+**Cause.** A name is synced by opening its folder, which takes the right to list it.
+
+**Fix.** Where that is denied, the file system is synced through the file itself.
+
+**Cost.** In such a folder a sync also waits for other programs' writes.
+
+**Test.** Both tests in `crates/cli/tests/operators/unprivileged.rs`.
