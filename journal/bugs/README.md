@@ -612,3 +612,4 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [861. Callers could take the descriptors that the store needed](861-callers-take-descriptors.md)
 - [862. `restore` refused the folder of a replica that had emptied its store](862-restore-refuses-emptied-store.md)
 - [863. An export resumed from a draft whose sync had failed](863-export-resumes-after-failed-sync.md)
+- [864. A backup failed if the store was replaced while it was being opened](864-store-replaced-under-a-backup.md)

@@ -279,6 +279,8 @@ fn freeze_at_seal(store: &Path, frozen: &Path) -> Result<Report> {
             Ok(true) => match open_copy(frozen) {
                 Ok(copy) if copy.is_at_seal() => return Ok(copy.report()),
                 Ok(_) | Err(Flaw::BetweenSeals) => {}
+                // The links have gone with a store that was replaced while they were read.
+                Err(_) if matches!(frozen.try_exists(), Ok(false)) => {}
                 Err(flaw) => return Err(flaw.into()),
             },
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(at(store)(error)),
