@@ -32,7 +32,7 @@ pub(super) fn backups_in(series: &Path) -> Result<Vec<PathBuf>> {
 /// `None` unless the manifest is the one that was backed up, since one that has lost its end shows an older seal.
 fn sealed_epoch(backup: &Path) -> Option<Epoch> {
     let folder = DataFolder::open_either(backup).ok()?;
-    let is_whole = folder.listed_files()?.into_iter().all(|(name, digest)| {
+    let is_whole = folder.listed_files().ok()??.into_iter().all(|(name, digest)| {
         let file = folder.store().join(name);
         is_data_file(&file) || digest_of(&file).is_ok_and(|it| it == digest)
     });
