@@ -170,6 +170,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [The transport: one thread, rounds, and a share for each party](transport.md)
 - [What a message costs on a cold connection](cold-connections.md). *Gone:* our own TLS records, for [libraries](libraries.md)
 - [The vote log and the store](storage.md)
+- [Memory in every phase](memory-in-every-phase.md)
 - [Data that is not in memory](cold-data.md)
 - [Taking the store off the thread that votes](off-the-voting-thread.md)
 - [Where a transaction's bytes go, and how a document leaves the disk](disk-bytes.md)

@@ -613,3 +613,11 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [862. `restore` refused the folder of a replica that had emptied its store](862-restore-refuses-emptied-store.md)
 - [863. An export resumed from a draft whose sync had failed](863-export-resumes-after-failed-sync.md)
 - [864. A backup failed if the store was replaced while it was being opened](864-store-replaced-under-a-backup.md)
+- [920. A replica that rejoined kept every write of the history in memory](920-rejoin-keeps-all-history.md)
+- [921. Recent writes were counted in no room](921-recent-writes-in-no-room.md)
+- [922. A replica that returned while seals were held up spilled nothing](922-start-spills-nothing.md)
+- [923. Reads that waited kept all that was written meanwhile in memory](923-waiting-reads-hold-writes.md)
+- [924. After a split, one page loaded all of the other half's group](924-pages-pass-a-whole-group.md)
+- [925. A restart first read every document that was lately replaced](925-start-reads-replaced-documents.md)
+- [926. Each page of each feed read all of its epochs' history](926-feeds-read-history-for-each-page.md)
+- [927. Unsealed debits grew for as long as seals were held up](927-debits-grow-in-a-hold-up.md)

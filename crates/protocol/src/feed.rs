@@ -181,8 +181,17 @@ impl Scope<'_> {
         Readable(self.table.reads_under(self.prefix, member).collect())
     }
 
-    /// Whether a valid key is in the scope and `member` may read it. This runs on every key that an
-    /// epoch wrote, so it neither hashes nor allocates. The prefix is compared last, so that the time which another's
+    /// The leading segments of the keys that must be gone through to find those that it [shows](Self::shows). That is
+    /// the whole table unless `member` may read all of the scope, so that no cost tells of another's key there.
+    pub fn searched_by(&self, member: &MemberTerms) -> &str {
+        match self.table.reads_under(self.prefix, member).any(|segment| segment.is_none()) {
+            true => self.prefix,
+            false => self.prefix.split('/').next().unwrap_or_default(),
+        }
+    }
+
+    /// Whether a valid key is in the scope and `member` may read it. This runs on all of a table's
+    /// keys, so it neither hashes nor allocates. The prefix is compared last, so that the time which another's
     /// key takes does not show whether it has that prefix.
     pub fn shows(&self, key: &str, member: &MemberTerms) -> bool {
         let is_under = |prefix| {

@@ -139,11 +139,6 @@ impl Header {
         Header(Arc::new((fields, id)))
     }
 
-    /// Reads past an encoded header, which saves hashing it.
-    pub fn pass(reader: &mut impl Read) -> io::Result<()> {
-        HeaderFields::deserialize_reader(reader).map(drop)
-    }
-
     pub fn id(&self) -> TransactionId {
         self.0.1
     }

@@ -261,7 +261,23 @@ impl View {
 }
 
 /// Once RocksDB has reached a pinned state, its view is swapped for one that keeps no batches.
-type Pin = Arc<Mutex<Arc<View>>>;
+#[derive(Clone)]
+struct Pin(Arc<Mutex<Arc<View>>>);
+
+impl Pin {
+    fn new(view: Arc<View>) -> Pin {
+        Pin(Arc::new(Mutex::new(view)))
+    }
+
+    /// It is to be kept for one read only.
+    fn view(&self) -> Arc<View> {
+        Arc::clone(&self.0.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    fn swap(&self, view: Arc<View>) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = view;
+    }
+}
 
 pub struct RocksStore {
     database: Arc<Database>,
@@ -467,7 +483,7 @@ impl RocksStore {
     }
 
     fn survey(&self, survey: Survey) {
-        let view = self.view(survey.at);
+        let view = self.state(survey.at).view();
         if self.database.gaps().begin(&survey, view.waiting.iter().map(|batch| &**batch)) {
             self.surveyor.run([move || {
                 let found = view.survey(&survey);
@@ -476,14 +492,17 @@ impl RocksStore {
         }
     }
 
-    fn view(&self, at: Option<Epoch>) -> Arc<View> {
-        let newest = || View::new(&self.database, self.database.backlog.batches());
-        at.map_or_else(newest, |epoch| self.pinned(epoch))
+    fn state(&self, at: Option<Epoch>) -> Pin {
+        match at {
+            None => Pin::new(View::new(&self.database, self.database.backlog.batches())),
+            Some(at) => {
+                self.pins.get(&at).expect("the replica reads only what it has pinned").clone()
+            }
+        }
     }
 
     fn pinned(&self, at: Epoch) -> Arc<View> {
-        let pin = self.pins.get(&at).expect("the replica reads only what it has pinned");
-        Arc::clone(&pin.lock().unwrap_or_else(PoisonError::into_inner))
+        self.state(Some(at)).view()
     }
 }
 
@@ -560,7 +579,7 @@ impl Store for RocksStore {
     fn snapshot(&self, at: Option<Epoch>) -> Arc<dyn Snapshot> {
         self.begin_surveys();
         let state = at.map_or_else(|| self.database.gaps().pass(), State::Pinned);
-        Arc::new(Lent(self.view(at), state))
+        Arc::new(Lent(self.state(at), state))
     }
 
     fn write(&mut self, changes: Vec<Change>) {
@@ -596,10 +615,10 @@ impl Store for RocksStore {
 
     fn pin(&mut self, epoch: Epoch) {
         let database = Arc::clone(&self.database);
-        let pin = Arc::new(Mutex::new(View::new(&database, database.backlog.batches())));
-        self.pins.insert(epoch, Arc::clone(&pin));
+        let pin = self.state(None);
+        self.pins.insert(epoch, pin.clone());
         self.database.backlog.when_written(Box::new(move || {
-            *pin.lock().unwrap_or_else(PoisonError::into_inner) = View::new(&database, Vec::new());
+            pin.swap(View::new(&database, Vec::new()));
             database.pause.reach_seal();
         }));
         self.database.gaps().pin(epoch);

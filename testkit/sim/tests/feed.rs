@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     Version, Write, limits,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Setup, World, raw, replica};
+use ledgerline_sim::{Fate, Packet, Setup, World, ms, raw, replica};
 
 const READER: MemberId = MemberId(1);
 const WRITER: MemberId = MemberId(7);
@@ -276,4 +276,24 @@ fn history_that_is_searched_in_vain_is_still_paid_for() {
     let throttled = |it: &Reply| matches!(it, Reply::Refused { refusal: Refusal::Throttled, .. });
     assert!(world.ask(raw(READER), replica(0, 0), request.clone()).iter().any(throttled));
     assert!(matches!(world.ask(raw(WRITER), replica(0, 0), request)[..], [Reply::Answer { .. }]));
+}
+
+/// The history is larger than a small job may read, and thirty searches of it would use up a member's budget.
+#[test]
+fn history_is_read_once_for_all_the_feeds_that_follow_only_what_their_members_may_read() {
+    let mut world = world();
+    (0..12).for_each(|n| _ = send(&mut world, &format!("{n:0>200}"), 0..1_000, b""));
+    send(&mut world, "m1", 0..3, b"");
+    let through = seal(&mut world);
+    let query = query("mail/m1", Place::start_of(Epoch(1)), through);
+    let request = Request::Read { tag: 1, query, full: true };
+    world.ask(raw(READER), replica(0, 0), request.clone());
+    world.run_for(ms(1_000));
+    (0..100).for_each(|_| world.send(raw(READER), replica(0, 0), request.clone()));
+    world.run_for(ms(100));
+    let is_whole = |it: &&Packet| {
+        matches!(it.reply(), Some(Reply::Answer { answer: Some(Answer::Changes(page)), .. })
+            if page.changes.len() == 3)
+    };
+    assert!(world.inbox(raw(READER)).iter().filter(is_whole).count() >= 100);
 }

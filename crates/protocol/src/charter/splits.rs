@@ -44,6 +44,13 @@ impl Owned<'_> {
             charter.locate_text(key).ok().is_none_or(|it| it.is_in(shard))
         })
     }
+
+    /// The beginning of `key` that places it, through a slash. All rows that begin so are one shard's.
+    pub fn placing_prefix(self, key: &str) -> Option<&str> {
+        let table = self.0?.0.locate_text(key).ok()?.table;
+        let last = table.group.iter().chain(&table.region).chain(&table.records_group).max()?;
+        key.match_indices('/').nth(*last.max(&1)).map(|(slash, _)| &key[..=slash])
+    }
 }
 
 impl Charter {

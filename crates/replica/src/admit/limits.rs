@@ -201,6 +201,11 @@ pub(crate) const SHARE_ERRANDS: usize = 128;
 /// The keys that a member's waiting errands of one kind may hold. Each counts for at least one.
 pub(crate) const ERRAND_WEIGHT: usize = 16_384;
 
+/// An errand waits no longer than its caller does. It may hold a view of the store, and so keep in memory what was being
+/// written then. So it also expires once this much more has been written, which bounds all such views together.
+pub(crate) const ERRAND_LIFE: Duration = Duration::from_secs(5);
+pub(crate) const ERRAND_WRITTEN_BYTES: usize = 128 << 20;
+
 // Rate limits, for each party.
 
 pub(crate) const READING_BYTES_PER_S: u64 = 160 << 20;

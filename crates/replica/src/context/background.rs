@@ -11,8 +11,8 @@ use ledgerline_protocol::{
 
 use super::Context;
 use crate::io::{Plane, Snapshot, Store, Ticket};
-use crate::state::Writers;
 use crate::state::page_format::Cut;
+use crate::state::{Derived, Writers};
 
 /// The pages that a replica which is catching up has on their way.
 pub(crate) const PAGES_AT_ONCE: usize = 16;
@@ -26,6 +26,7 @@ pub(crate) enum Finding {
     /// A page, with the number of the order for it.
     Page(u64, Cut),
     Strays(Strays),
+    Derived(Derived),
     /// An answer that needs nothing more.
     Reply(Address, Reply),
     /// All that committed in an epoch.

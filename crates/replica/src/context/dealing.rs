@@ -12,9 +12,10 @@ use std::time::Duration;
 use ledgerline_protocol::{MemberId, Party, Refusal};
 
 use super::Context;
-use super::readers::{Asker, Errand, Length, Report, Spare};
+use super::readers::{Asker, Errand, Length, Report, Spare, Words};
 use crate::admit::{
-    ERRAND_WEIGHT, LARGE_LANE, LONG_LANE, Lane, SHARE_ERRANDS, SHORT_LANE, SMALL_JOB_BYTES, Work,
+    ERRAND_LIFE, ERRAND_WEIGHT, ERRAND_WRITTEN_BYTES, LARGE_LANE, LONG_LANE, Lane, SHARE_ERRANDS,
+    SHORT_LANE, SMALL_JOB_BYTES, Work,
 };
 use crate::io::{Event, Plane, Store, Ticket};
 use crate::state::{Bill, KEY_WORK_BYTES};
@@ -50,7 +51,9 @@ impl Queue {
 
     fn push(&mut self, asker: Asker, errand: Errand) {
         self.weight += errand.weight;
-        self.waiting.push_back((asker, errand));
+        // One that was cut short in another lane may be older than some here.
+        let place = self.waiting.partition_point(|(_, it)| it.sent_at <= errand.sent_at);
+        self.waiting.insert(place, (asker, errand));
     }
 
     fn take_share(&mut self, count: usize) -> VecDeque<(Asker, Errand)> {
@@ -153,11 +156,21 @@ impl<S: Store + ?Sized> Context<S> {
         asker: Asker,
         errand: Errand,
     ) -> Result<(), Refusal> {
+        let (sent_at, written_bytes) = (self.now, self.ledger.written_bytes());
+        self.queue_errand(payer, asker, Errand { sent_at, written_bytes, ..errand })
+    }
+
+    fn queue_errand(
+        &mut self,
+        payer: MemberId,
+        asker: Asker,
+        errand: Errand,
+    ) -> Result<(), Refusal> {
         let queue = self.readers.queues.entry((errand.length, payer)).or_default();
         if queue.weight >= ERRAND_WEIGHT {
             return Err(Refusal::Throttled);
         }
-        queue.push(asker, Errand { sent_at: self.now, ..errand });
+        queue.push(asker, errand);
         Ok(())
     }
 
@@ -190,7 +203,8 @@ impl<S: Store + ?Sized> Context<S> {
         queue.put_back(left);
         self.readers.reports.extend(reports);
         for (asker, errand) in too_large {
-            if self.send_errand(payer, asker, Errand { length: Length::Large, ..errand }).is_err() {
+            if self.queue_errand(payer, asker, Errand { length: Length::Large, ..errand }).is_err()
+            {
                 self.readers.reports.push((asker, Report::CutShort));
             }
         }
@@ -199,7 +213,10 @@ impl<S: Store + ?Sized> Context<S> {
     /// Starts jobs for as many of the waiting errands as may be out.
     pub fn deal_errands(&mut self) {
         let (mut queues, jobs) = (take(&mut self.readers.queues), self.readers.out.len());
-        queues.iter_mut().for_each(|(name, queue)| self.refuse_unpaid(*name, queue));
+        for (name, queue) in &mut queues {
+            self.expire(queue);
+            self.refuse_unpaid(*name, queue);
+        }
         let waits = queues.iter().filter(|((length, _), _)| *length != Length::Large);
         let waits = waits.filter_map(|((_, payer), queue)| {
             Some((Party::Member(*payer), self.now.since(queue.waiting.front()?.1.sent_at)))
@@ -217,6 +234,22 @@ impl<S: Store + ?Sized> Context<S> {
             self.events.note(Event::ReadAhead);
         }
         self.readers.queues = queues;
+    }
+
+    /// A part must have its vote all the same. It is told nothing of its rows, and so asks again.
+    fn expire(&mut self, queue: &mut Queue) {
+        let has_expired = |(_, errand): &mut (Asker, Errand)| {
+            self.now.since(errand.sent_at) > ERRAND_LIFE
+                || self.ledger.written_bytes() - errand.written_bytes > ERRAND_WRITTEN_BYTES
+        };
+        while let Some((asker, errand)) = queue.waiting.pop_front_if(has_expired) {
+            queue.weight -= errand.weight;
+            let report = match asker {
+                Asker::Part(_) => Report::Words(Words::default()),
+                Asker::Read(_) | Asker::Check(_) => Report::Refused(Refusal::Throttled),
+            };
+            self.readers.reports.push((asker, report));
+        }
     }
 
     /// A member that is overdrawn has its reads and checks refused. Its parts must have their votes all the same.
@@ -285,7 +318,7 @@ mod tests {
     use ledgerline_samples::{TS, charter, mac_keys, replica, verifier};
 
     use super::*;
-    use crate::context::Words;
+    use crate::io::Change;
     use crate::state::map_store::Map;
 
     const CROWD: usize = 102;
@@ -311,13 +344,40 @@ mod tests {
             let reports = cx.readers.take_reports(reads);
             cx.deal_errands();
             jobs.extend(cx.jobs.take());
-            jobs.pop_front().unwrap().run().unwrap().deliver();
+            // There is none if all that were waiting have just expired.
+            jobs.pop_front().into_iter().for_each(|job| job.run().unwrap().deliver());
             for (member, report) in reports {
                 served[member] += usize::from(matches!(report, Report::Words(_)));
                 ask(&mut cx, length, member);
             }
         }
         served
+    }
+
+    /// Whether an errand that no reader is free for has let go of what it holds, and told its asker.
+    fn expires(waited: Duration, written_bytes: usize) -> bool {
+        let mac_keys = Arc::new(mac_keys(replica(0, 0)).following(charter().clone()));
+        let (mut cx, view) = (Context::new(mac_keys, verifier(), Map::default(), 1), Arc::new(()));
+        cx.now = TS;
+        ask(&mut cx, Length::Large, 0);
+        cx.deal_errands();
+        let held = view.clone();
+        let errand = Errand::new(Length::Large, 1, move |_| unreachable!("{held:?}"));
+        assert!(cx.send_errand(MemberId(1), Asker::Read(1), errand).is_ok());
+        cx.now = TS + waited;
+        for _ in 0..written_bytes >> 20 {
+            cx.ledger.write(vec![Change::Put { key: vec![b'h'], value: vec![0; 1 << 20] }]);
+        }
+        cx.deal_errands();
+        assert_eq!(cx.readers.has_reports(), Arc::strong_count(&view) == 1);
+        cx.readers.has_reports()
+    }
+
+    #[test]
+    fn a_waiting_errand_expires_with_its_caller_or_before_its_view_can_keep_much_in_memory() {
+        assert!(!expires(ERRAND_LIFE, ERRAND_WRITTEN_BYTES / 2));
+        assert!(expires(ERRAND_LIFE * 2, 0));
+        assert!(expires(Duration::ZERO, ERRAND_WRITTEN_BYTES));
     }
 
     #[test]

@@ -102,7 +102,7 @@ impl<S: Store> Context<S> {
         let shard = mac_keys.owner().shard;
         let origin = charter.first_epoch(charter.ancestor_of(shard)) - 1;
         ledger.begin_after(origin);
-        ledger.resume(&charter);
+        ledger.resume();
         let mut gate = Gate::new(&charter, mac_keys.owner().seat, &mac_keys.public());
         gate.begin_after(origin, charter.first_epoch(shard) - 1);
         let Watermarks { oldest, in_memory, next } = ledger.metadata().watermarks;

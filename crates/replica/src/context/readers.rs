@@ -98,6 +98,8 @@ pub(crate) struct Errand {
     /// It is done again, without a cap, if it was cut short under one.
     pub work: Box<dyn Fn(&Bill) -> Report + Send>,
     pub(super) sent_at: Timestamp,
+    /// How much had been written to the store by then.
+    pub(super) written_bytes: usize,
 }
 
 impl Errand {
@@ -106,7 +108,7 @@ impl Errand {
         weight: usize,
         work: impl Fn(&Bill) -> Report + Send + 'static,
     ) -> Errand {
-        Errand { length, weight, work: Box::new(work), sent_at: Timestamp::NEVER }
+        Errand { length, weight, work: Box::new(work), sent_at: Timestamp::NEVER, written_bytes: 0 }
     }
 }
 

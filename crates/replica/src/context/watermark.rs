@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{Check, Epoch, Key, Timestamp};
 
 use super::Context;
@@ -20,12 +21,25 @@ impl<S: Store + ?Sized> Context<S> {
         self.now.max(self.clock) + self.charter.timing().skew() * 2
     }
 
-    pub fn advance_watermarks(&mut self) {
-        self.timeline.note_seal(self.sealed(), self.latest_clock(), self.charter.timing());
-        self.timeline.hear(&self.peers.watermarks());
+    /// From when on something may still be voted on or checked, and from when on memory is to have what that needs.
+    /// A replica that is starting cannot trust its clock, and goes by how far two peers have come.
+    fn needed_from(&self) -> [Timestamp; 2] {
+        if self.is_starting() {
+            let passed = self.peers.watermarks().by(|[_, in_memory]| Some(in_memory.time));
+            return [passed.reached_by(VOUCH).unwrap_or_default(); 2];
+        }
         let open_from = self.charter.end_of(self.closed()).min(self.clock - Check::SEALED_SPAN);
+        [open_from, (self.clock - IN_MEMORY_FOR).min(open_from)]
+    }
+
+    pub fn advance_watermarks(&mut self) {
+        if !self.is_starting() {
+            self.timeline.note_seal(self.sealed(), self.latest_clock(), self.charter.timing());
+        }
+        self.timeline.hear(&self.peers.watermarks());
+        let [open_from, recent_from] = self.needed_from();
         let unsealed_from = self.charter.end_of(self.sealed()).min(open_from);
-        let in_memory_from = (self.clock - IN_MEMORY_FOR).min(open_from).max(unsealed_from);
+        let in_memory_from = recent_from.max(unsealed_from);
         let in_memory_from = in_memory_from.max(self.ledger.metadata().watermarks.in_memory.time);
         let [oldest, in_memory] = [unsealed_from, in_memory_from].map(|it| self.timeline.at(it));
         let next = self.timeline.after(in_memory);

@@ -73,6 +73,14 @@ fn close_through(cx: &mut Context, table: &mut Table, epoch: Epoch) {
     cx.gate.close_through(epoch);
 }
 
+/// Closes the epochs that are ripe at a `time` of the shard's clock.
+fn close_by(cx: &mut Context, table: &mut Table, time: Timestamp) {
+    let ripe = cx.charter.epoch_of(time - cx.charter.timing().close_after()) - 1;
+    if ripe > cx.closed() {
+        close_through(cx, table, ripe);
+    }
+}
+
 /// The report on `ids` as those of the epoch after the applied one.
 fn next_report(cx: &Context, ids: &SealedIds) -> Report {
     match &cx.ledger.metadata().seal {
@@ -139,15 +147,17 @@ impl Epochs {
         }
     }
 
+    /// A replica that is starting cannot trust its clock, but must close what it is to spill. So it goes by the quorums
+    /// that it has seen.
     pub fn close_due(&mut self, cx: &mut Context, table: &mut Table) {
-        if cx.is_starting() || !cx.has_lease() {
+        if cx.is_starting() {
+            return close_by(cx, table, table.latest_agreed());
+        }
+        if !cx.has_lease() {
             return;
         }
-        let close_after = cx.charter.timing().close_after();
-        let ripe = cx.charter.epoch_of(cx.clock - close_after) - 1;
-        if ripe > cx.closed() {
-            close_through(cx, table, ripe);
-        }
+        let (clock, close_after) = (cx.clock, cx.charter.timing().close_after());
+        close_by(cx, table, clock);
         let next = cx.charter.end_of(cx.closed() + 1) + close_after;
         cx.wake_by(cx.now + next.since(cx.clock));
     }

@@ -123,6 +123,35 @@ pub trait Snapshot: Send + Sync {
     -> Scanned;
 }
 
+/// Where a scan that can skip goes from a row.
+pub(crate) enum Onward {
+    Next,
+    /// Past all rows that begin so, as this one does. None of them is loaded.
+    Past(Vec<u8>),
+    Stop,
+}
+
+impl dyn Snapshot + '_ {
+    pub(crate) fn scan_skipping(
+        &self,
+        Range { start, end }: Range<Vec<u8>>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Onward,
+    ) {
+        let mut rest = Some(start);
+        while let Some(from) = rest.take().filter(|from| *from < end) {
+            self.scan(&from, &end, &mut |name, row| {
+                match visit(name, row) {
+                    Onward::Next => return ControlFlow::Continue(()),
+                    // No text holds this byte.
+                    Onward::Past(prefix) => rest = Some([prefix, vec![0xff]].concat()),
+                    Onward::Stop => {}
+                }
+                ControlFlow::Break(())
+            });
+        }
+    }
+}
+
 /// The newest state of a [`Store`]. A row is the newest at some moment during the call. It fails as the store does.
 pub trait Newest: Send + Sync {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>>;

@@ -12,6 +12,7 @@ mod timers;
 mod wal_record;
 
 pub use contention::Contention;
+pub(crate) use disk::Onward;
 pub use disk::{
     Change, Log, Newest, ROW_WORK_BYTES, Scanned, Snapshot, Space, Store, StoreError, Visit,
 };

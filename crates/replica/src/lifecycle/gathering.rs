@@ -178,6 +178,10 @@ impl Gathering {
     /// Asks for what is due, and says whether we have a quorum of whole hand-overs.
     pub fn step(&mut self, cx: &mut Context, table: &mut Table, resolver: &mut Resolver) -> bool {
         let patient_until = *self.began.get_or_insert(cx.now) + PATIENCE;
+        // Most are settled by their verdicts, before a second peer has listed them.
+        if self.said_committed.len() > 2 * table.unsettled().len() {
+            self.said_committed.retain(|stamp, _| table.unsettled().contains(stamp));
+        }
         for peer in cx.me.peers() {
             let seat = peer.seat;
             if self.sources[seat].is_outdated(cx, seat) {

@@ -19,8 +19,8 @@ impl<S: Store> Replica<S> {
                     self.epochs.prune_history(cx);
                 }
                 cx.ledger.age_snapshots(cx.now);
-                cx.advance_watermarks();
             }
+            cx.advance_watermarks();
         }
         cx.wake_by(self.next_beat);
     }

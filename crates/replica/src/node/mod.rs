@@ -19,7 +19,7 @@ use crate::context::{Arrival, Context, Finding, Inbox, Screen, Spare};
 use crate::epoch::{self, Epochs};
 use crate::io::{Contention, Done, Effects, Event, Events, Job, Store, StoreError, WalRecord};
 use crate::lifecycle::{Freezer, Lifecycle, Revival};
-use crate::read::{Disclosure, Reads};
+use crate::read::{Deriver, Disclosure, Reads};
 use crate::resolve::{self, Resolver};
 use crate::state::DiskUse;
 use crate::sync::Syncer;
@@ -46,6 +46,7 @@ pub struct Replica<S> {
     syncer: Syncer,
     epochs: Epochs,
     reads: Reads,
+    deriver: Deriver,
     resolver: Resolver,
     agreement: Agreement,
     voter: Voter,
@@ -79,6 +80,7 @@ impl<S: Store> Replica<S> {
             syncer: Syncer::new(seed),
             epochs: Epochs::default(),
             reads: Reads::default(),
+            deriver: Deriver::default(),
             resolver: Resolver::new(cx.charter.clone(), seed),
             agreement: Agreement::default(),
             voter: Voter::default(),
@@ -202,11 +204,13 @@ impl<S: Store> Replica<S> {
         epochs.announce_changes(cx);
         epochs.report(cx, table);
         lap(&mut self.laps, "reporting epochs");
-        table.spill(cx);
+        // No one waits for the tick of a start, which may take in more than a batch.
+        while table.spill(cx) && cx.is_starting() {}
         if !cx.is_starting() {
             syncer.scrub(cx);
             syncer.sweep(cx);
         }
+        self.deriver.step(cx);
         Ok(())
     }
 
@@ -251,6 +255,7 @@ impl<S: Store> Replica<S> {
                 }
                 Finding::Reply(to, reply) => cx.effects.reply(to, reply),
                 Finding::Strays(strays) => syncer.on_strays(cx, strays),
+                Finding::Derived(derived) => self.deriver.on_derived(cx, derived),
                 Finding::Ids(epoch, ids) => epochs.on_recalled(cx, epoch, ids),
                 Finding::Header { from, tag, header, put } => {
                     epoch::send_header(cx, from, tag, header, put)

@@ -10,8 +10,11 @@ use crate::context::Context;
 use crate::io::{Effects, Store, WalRecord};
 use crate::safety::revival::RevivalMark;
 
-/// A replica that is reading its log.
-pub struct Recovery<S>(Replica<S>);
+/// A hand-over leaves any number of records between two hard states. So what may be is spilled after so many bytes too.
+const STRIDE_BYTES: usize = 1 << 20;
+
+/// A replica that is reading its log, and how much it has read of the stride.
+pub struct Recovery<S>(Replica<S>, usize);
 
 impl<S: Store> Recovery<S> {
     /// The `seed` must be different at every start.
@@ -23,7 +26,7 @@ impl<S: Store> Recovery<S> {
             }
             replica.epochs.keep_seal(&mut replica.cx, &mut replica.table, seal);
         }
-        Recovery(replica)
+        Recovery(replica, 0)
     }
 
     /// Has it measure what each party's work takes, and end a tick that runs long.
@@ -41,10 +44,10 @@ impl<S: Store> Recovery<S> {
         self.0.cx.levels = levels;
     }
 
-    /// Sizes the room for transactions, and the cache of rows, by the machine's memory. Without this they are the least.
+    /// Sizes all its rooms and caches by the machine's memory. Without this they are the least.
     pub fn size_for(&mut self, memory_bytes: usize) {
         self.0.cx.policy.size_for(memory_bytes);
-        self.0.cx.ledger.sealed_rows().size_for(memory_bytes);
+        self.0.cx.ledger.size_for(memory_bytes);
     }
 
     /// Has old transactions moved to the store whenever seals are held up, and not only once memory is short.
@@ -76,6 +79,13 @@ impl<S: Store> Recovery<S> {
                 cx.gate.replay(*logged);
                 while epochs.apply_next(cx, table) || cx.jobs.run_now() || table.spill(cx) {}
             }
+        }
+        self.1 += record.len();
+        if self.1 >= STRIDE_BYTES {
+            let Recovery(Replica { cx, table, epochs, .. }, read_bytes) = self;
+            epochs.close_due(cx, table);
+            while table.spill(cx) {}
+            *read_bytes = 0;
         }
     }
 

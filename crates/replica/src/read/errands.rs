@@ -1,10 +1,13 @@
 //! Finding the answer to a read: on the voting thread if that is quick, or if there is no other, and otherwise by a reader.
 
+use std::sync::Arc;
+
 use ledgerline_protocol::{
     Answer, Entry, Epoch, Key, KeyRange, MemberId, Query, Refusal, Target, Timestamp,
 };
 
 use super::feed::FeedRead;
+use super::feed_cache::FeedCache;
 use super::serve::{Read, Wanted, refuse_scan};
 use crate::context::{Context, Errand, FoundRow, Length, Report};
 use crate::io::Event;
@@ -17,6 +20,7 @@ const COPIED_BYTES: usize = 16 << 10;
 /// The errand that a read should wait for, if any. Its snapshot must be kept.
 pub(super) fn errand_for(
     cx: &Context,
+    feeds: &Arc<FeedCache>,
     member: MemberId,
     read: &Read,
     wanted: Wanted,
@@ -34,7 +38,7 @@ pub(super) fn errand_for(
         _ if !cx.has_readers_for(Length::Long) => None,
         Target::Range { range, limit } => for_range(cx, (range, *limit as usize), at, wanted),
         Target::Changes(query) => {
-            let feed = FeedRead::new(cx, member, query)?;
+            let feed = FeedRead::new(cx, feeds, member, query)?;
             Some(Errand::new(Length::Long, 1, move |bill| match feed.run(bill) {
                 Ok(page) => Report::Answer(wanted.build(Answer::Changes(Box::new(page)))),
                 Err(Refusal::Throttled) => Report::CutShort,
@@ -87,9 +91,17 @@ fn for_range(
 }
 
 /// The answer, at once.
-pub(super) fn look_up(cx: &mut Context, member: MemberId, read: &Read) -> Result<Answer, Refusal> {
+pub(super) fn look_up(
+    cx: &mut Context,
+    feeds: &Arc<FeedCache>,
+    member: MemberId,
+    read: &Read,
+) -> Result<Answer, Refusal> {
     let Query { ref target, at } = read.query;
     let inherited = at.and_then(|epoch| cx.ledger.inherited(epoch, cx.charter.end_of(epoch)));
+    if inherited.is_some() && target.key().is_some_and(|key| cx.charter.is_index_row(key)) {
+        cx.ledger.require_old_indexes()?;
+    }
     let (ledger, reach) = (&cx.ledger, cx.reach(0));
     let found = match (target, inherited) {
         (Target::Counter { key, at: time }, _) if at.is_none() => {
@@ -116,7 +128,7 @@ pub(super) fn look_up(cx: &mut Context, member: MemberId, read: &Read) -> Result
         }
         (Target::Changes(query), _) => {
             let (feed, bill) = (
-                FeedRead::new(cx, member, query)?,
+                FeedRead::new(cx, feeds, member, query)?,
                 Bill::new(KEY_WORK_BYTES, cx.meter.cap_bytes()),
             );
             let page = feed.run(&bill);

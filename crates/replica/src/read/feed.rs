@@ -4,14 +4,14 @@
 //! are public. So honest replicas cut it alike, and it tells nothing of anyone else's keys.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Change, Charter, Epoch, FeedPage, FeedQuery, Key, Kind, Level, MemberId, Op, Place, Refusal,
+    Change, Charter, Epoch, FeedPage, FeedQuery, Key, Kind, MemberId, Op, Place, Refusal, Seal,
     ShardId, Timestamp, limits,
 };
 
+use super::feed_cache::{DecodedSlice, FeedCache};
 use crate::context::Context;
 use crate::io::Snapshot;
 use crate::state::schema::{self, Stored};
@@ -23,6 +23,9 @@ use crate::state::{Bill, KEY_WORK_BYTES, page_format};
 const SPAN_WEIGHT: u32 = 8_192;
 const EMPTY_EPOCH_WEIGHT: u32 = 4;
 const LEAST_EPOCH_WEIGHT: u32 = 512;
+
+/// What it costs to find the keys in a slice that has been decoded, in bytes of reading.
+const SLICE_WORK_BYTES: usize = 512;
 
 /// The first changes in a run of whole epochs: no more than fit in a page.
 struct Span {
@@ -45,36 +48,17 @@ impl Span {
         }
     }
 
-    /// Takes in the keys of a slice that are `wanted`, or fails if it is damaged.
-    fn add_slice(&mut self, row: &[u8], level: Level, wanted: impl Fn(&str) -> bool) -> Option<()> {
-        let (mut found, mut place) = (Vec::new(), 0);
-        schema::visit_keys_of_slice(row, |key| {
-            // It may take only a few bytes of the row.
-            self.bytes_read += key.len();
-            if wanted(key) {
-                found.push((place, Key::from(key)));
-            }
-            place += 1;
-        })?;
-        let mut ops = match level >= Level::THIRD && !found.is_empty() {
-            true => schema::ops_of_slice(row, found.iter().map(|(place, _)| *place))?.into_iter(),
-            false => Default::default(),
-        };
-        found.into_iter().for_each(|(_, key)| self.add(key, ops.next()));
-        Some(())
+    /// Whether it may take in another epoch.
+    fn is_open(&self) -> bool {
+        !self.is_full() && self.weight < SPAN_WEIGHT
     }
 
-    /// Takes in the next epoch, unless the span is long enough or the history has a gap.
-    fn extend(&mut self, epoch: Epoch, transactions: u32) -> ControlFlow<()> {
-        if self.is_full() || self.weight >= SPAN_WEIGHT || epoch != self.last + 1 {
-            return ControlFlow::Break(());
-        }
-        self.last = epoch;
+    fn extend(&mut self, transactions: u32) {
+        self.last = self.last + 1;
         self.weight += match transactions {
             0 => EMPTY_EPOCH_WEIGHT,
             _ => transactions.clamp(LEAST_EPOCH_WEIGHT, SPAN_WEIGHT),
         };
-        ControlFlow::Continue(())
     }
 }
 
@@ -86,10 +70,17 @@ pub(super) struct FeedRead {
     /// The whole chain, and the time whose version governs.
     charter: (Arc<Charter>, Timestamp),
     store: Arc<dyn Snapshot>,
+    applied: Epoch,
+    cache: Arc<FeedCache>,
 }
 
 impl FeedRead {
-    pub fn new(cx: &Context, member: MemberId, query: &FeedQuery) -> Result<FeedRead, Refusal> {
+    pub fn new(
+        cx: &Context,
+        cache: &Arc<FeedCache>,
+        member: MemberId,
+        query: &FeedQuery,
+    ) -> Result<FeedRead, Refusal> {
         if !(Epoch(1)..=query.through).contains(&query.from.epoch) {
             return Err(Refusal::Invalid);
         }
@@ -99,8 +90,19 @@ impl FeedRead {
         if query.from.epoch < cx.ledger.metadata().oldest {
             return Err(Refusal::NotKept);
         }
-        let (charter, store) = ((cx.charter.clone(), cx.now), cx.ledger.store().snapshot(None));
-        Ok(FeedRead { query: query.clone(), member, shard: cx.me.shard, charter, store })
+        // A pinned snapshot keeps no writes in memory, however long the page waits.
+        let (applied, cache) = (cx.ledger.applied(), cache.clone());
+        let at = Some(applied).filter(|it| cx.ledger.has_snapshot(*it));
+        let (charter, store) = ((cx.charter.clone(), cx.now), cx.ledger.store().snapshot(at));
+        Ok(FeedRead {
+            query: query.clone(),
+            member,
+            shard: cx.me.shard,
+            charter,
+            store,
+            applied,
+            cache,
+        })
     }
 
     pub fn run(&self, bill: &Bill) -> Result<FeedPage, Refusal> {
@@ -109,7 +111,8 @@ impl FeedRead {
         let scope = charter.scope(query.prefix.as_str()).map_err(Refusal::Denied)?;
         let (member, owned) =
             (charter.member(self.member), chain.owned_in(query.through, self.shard));
-        let span = span(self, bill, |key| scope.shows(key, member) && owned.has(key));
+        let shows = |key: &str| scope.shows(key, member) && owned.has(key);
+        let span = self.span(scope.searched_by(member), shows, bill);
         bill.add(span.bytes_read);
         if span.bytes_read > bill.most_bytes() {
             return Err(Refusal::Throttled);
@@ -119,37 +122,68 @@ impl FeedRead {
         }
         fill(&*self.store, span, scope.kind(), bill)
     }
+
+    /// Looks among the keys that begin with these whole `segments`. It is not whole if it has read more than the `bill`
+    /// allows, but the next attempt will then get further. It ends where the history has a gap.
+    fn span(&self, segments: &str, shows: impl Fn(&str) -> bool, bill: &Bill) -> Span {
+        let FeedQuery { from, through, .. } = &self.query;
+        let mut span =
+            Span { changed: BTreeMap::new(), last: from.epoch - 1, weight: 0, bytes_read: 0 };
+        let ranges = [["", "\0"], ["/", "0"]]
+            .map(|[start, end]| format!("{segments}{start}")..format!("{segments}{end}"));
+        while span.last < *through
+            && span.is_open()
+            && span.bytes_read <= bill.most_bytes()
+            && let Some(seal) = self.seal(span.last + 1, &mut span.bytes_read)
+        {
+            span.extend(seal.report.count);
+            let (epoch, mut rows) = (span.last, (1..).take_while(|_| seal.report.count > 0));
+            while span.bytes_read <= bill.most_bytes()
+                && let Some(row) = rows.next()
+                && let Some(slice) = self.slice((epoch, row), &mut span.bytes_read, bill)
+            {
+                for (key, op) in ranges.iter().flat_map(|range| slice.within(range)) {
+                    span.bytes_read += key.len();
+                    if shows(key) && from.precedes(epoch, key) {
+                        span.add(key.into(), op);
+                    }
+                }
+            }
+        }
+        span
+    }
+
+    fn seal(&self, epoch: Epoch, bytes_read: &mut usize) -> Option<Seal> {
+        let name = schema::history(epoch, 0);
+        let row = self.store.get(&name)?;
+        *bytes_read += row.len();
+        page_format::seal_in(&name, &row)
+    }
+
+    /// Whoever is the first to need one pays for decoding it.
+    fn slice(
+        &self,
+        name @ (epoch, row): (Epoch, u32),
+        bytes_read: &mut usize,
+        bill: &Bill,
+    ) -> Option<Arc<DecodedSlice>> {
+        *bytes_read += SLICE_WORK_BYTES;
+        self.cache.get(name).or_else(|| {
+            let (row, (chain, _)) = (self.store.get(&schema::history(epoch, row))?, &self.charter);
+            let Some(slice) = DecodedSlice::of(&row, chain.level_at(chain.end_of(epoch - 1)))
+            else {
+                bill.note_damage();
+                return None;
+            };
+            *bytes_read += row.len() + slice.key_bytes();
+            let slice = Arc::new(slice);
+            self.cache.keep(name, slice.clone(), self.applied);
+            Some(slice)
+        })
+    }
 }
 
-/// It is not whole if it has read more than the `bill` allows.
-fn span(read: &FeedRead, bill: &Bill, shows: impl Fn(&str) -> bool) -> Span {
-    let FeedRead { query, store, charter: (chain, _), .. } = read;
-    let (changed, last) = (BTreeMap::new(), query.from.epoch - 1);
-    let mut span = Span { changed, last, weight: 0, bytes_read: 0 };
-    let (from, before) =
-        (schema::history(query.from.epoch, 0), schema::history(query.through + 1, 0));
-    store.scan(&from, &before, &mut |row, value| {
-        span.bytes_read += value.len();
-        if span.bytes_read > bill.most_bytes() {
-            return ControlFlow::Break(());
-        }
-        if let Some(seal) = page_format::seal_in(row, value) {
-            return span.extend(seal.report.epoch, seal.report.count);
-        }
-        if schema::history_place(row).is_none_or(|(epoch, _)| epoch != span.last) {
-            return ControlFlow::Break(());
-        }
-        let (epoch, level) = (span.last, chain.level_at(chain.end_of(span.last - 1)));
-        let wanted = |key: &str| shows(key) && query.from.precedes(epoch, key);
-        if span.add_slice(value, level, wanted).is_none() {
-            bill.note_damage();
-        }
-        ControlFlow::Continue(())
-    });
-    span
-}
-
-/// A write-once record is the same at every later seal, so the newest state supplies it.
+/// A write-once record is the same at every later seal, so any of those supplies it.
 fn fill(store: &dyn Snapshot, span: Span, kind: Kind, bill: &Bill) -> Result<FeedPage, Refusal> {
     let (mut changes, mut bytes, mut is_cut) = (Vec::new(), 0, span.is_full());
     for ((epoch, key), op) in span.changed {

@@ -3,8 +3,10 @@
 mod check;
 mod errands;
 mod feed;
+mod feed_cache;
 mod key_list;
 mod line;
+mod old_indexes;
 mod priority;
 mod serve;
 mod table_keys;
@@ -13,5 +15,6 @@ mod table_pass;
 mod table_scan;
 
 pub(crate) use check::CheckRequest;
+pub(crate) use old_indexes::Deriver;
 pub use serve::Disclosure;
 pub(crate) use serve::Reads;

@@ -1,5 +1,7 @@
 //! Answering a read, at once or when the write that it would miss has been decided.
 
+use std::sync::Arc;
+
 use ledgerline_protocol::{
     Address, Answer, Epoch, Key, MemberId, Part, Phase, Priority, Query, Quiet, Refusal, Reply,
     Subject, Tag, Target, Timestamp, Violation,
@@ -8,6 +10,7 @@ use slab::Slab;
 
 use super::check::{CheckRequest, Checks};
 use super::errands::{errand_for, look_up};
+use super::feed_cache::FeedCache;
 use super::line::Lines;
 use super::priority;
 use super::table_pages::TablePages;
@@ -116,6 +119,7 @@ pub(crate) struct Reads {
     /// Those that are waiting for a reader.
     fetching: Slab<Read>,
     checks: Checks,
+    feeds: Arc<FeedCache>,
     table_pages: TablePages,
     disclosures: Disclosures,
 }
@@ -274,7 +278,7 @@ impl Reads {
         }
         let wanted = self.wanted(&read);
         if read.errands < MOST_ERRANDS
-            && let Some(errand) = errand_for(cx, member, &read, wanted)?
+            && let Some(errand) = errand_for(cx, &self.feeds, member, &read, wanted)?
         {
             charge(cx, &read, 0);
             cx.send_errand(member, Asker::Read(self.fetching.vacant_key()), errand)?;
@@ -282,7 +286,7 @@ impl Reads {
             self.fetching.insert(read);
             return Ok(());
         }
-        let built = wanted.build(look_up(cx, member, &read)?);
+        let built = wanted.build(look_up(cx, &self.feeds, member, &read)?);
         self.send(cx, read, built, Believed::default());
         Ok(())
     }

@@ -87,6 +87,10 @@ impl<T> Run<T> {
         self.notes.len()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.keys.capacity() + self.notes.capacity() * size_of::<(Range<u32>, T)>()
+    }
+
     pub fn at(&self, offset: u16) -> (&str, &T) {
         let (key, note) = &self.notes[usize::from(offset)];
         (&self.keys[key.start as usize..key.end as usize], note)

@@ -232,6 +232,11 @@ impl KeyTable {
         lasts.map(|((key, write), _)| (key.into(), *write)).collect()
     }
 
+    /// See [`LastWrites::excess`].
+    pub(super) fn excess_writes(&self, most_bytes: usize) -> Option<Epoch> {
+        self.last_writes.excess(most_bytes)
+    }
+
     pub(super) fn forget_writes_of(&mut self, epochs: impl RangeBounds<Epoch>) {
         self.last_writes.forget(epochs);
     }

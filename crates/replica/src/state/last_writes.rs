@@ -35,6 +35,21 @@ impl LastWrites {
         (self.gone + 1..).zip(&self.runs)
     }
 
+    /// The last epoch that must be forgotten for the later ones to fit in so many bytes.
+    pub fn excess(&self, most_bytes: usize) -> Option<Epoch> {
+        let bytes_after = |epoch| -> usize {
+            self.runs.iter().filter(|run| epoch_of(run) > epoch).map(Run::bytes).sum()
+        };
+        if bytes_after(None) <= most_bytes {
+            return None;
+        }
+        self.runs
+            .iter()
+            .filter_map(epoch_of)
+            .filter(|it| bytes_after(Some(*it)) <= most_bytes)
+            .min()
+    }
+
     pub fn write_at(&self, position: Position) -> Option<&LastWrite> {
         self.run(position)?.note(position.offset as u16)
     }

@@ -15,9 +15,10 @@ use ledgerline_protocol::{
 use super::KeyTable;
 use super::bloom::Bloom;
 use super::debits::Debits;
+use super::old_indexes::OldIndexes;
 use super::older_adds::OlderAdds;
 use super::ranges::{CutShort, Reach};
-use super::recent::Watermarks;
+use super::recent::{Overflow, Watermarks};
 use super::room::Room;
 use super::row_cache::Staged;
 use super::schema::{self, History, Metadata, Need, RecordRow, SpilledWrite, Stored};
@@ -56,6 +57,7 @@ pub(crate) struct Ledger<S: ?Sized> {
     /// How many last writes have gone to scratch rows. It keeps their names apart, though a copy may repeat a write.
     pub(super) moved_writes: u64,
     pub(super) older_adds: OlderAdds,
+    pub(super) overflow: Overflow,
     pub(super) scratch: Scratch,
     rows: Arc<SealedRows>,
     /// No transaction after this epoch is spilled. `None` if none is.
@@ -71,11 +73,14 @@ pub(crate) struct Ledger<S: ?Sized> {
     snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
     /// The first snapshot of this process, and which earlier ones can be read from it.
     inherited: Option<(Epoch, Undo)>,
+    pub(super) old_indexes: OldIndexes,
     damage: OnceCell<StoreError>,
     /// What looking at keys has cost, in bytes of reading.
     pub(super) work_bytes: Cell<usize>,
     /// All the rows that the cache has lacked, and the spilled writes and adds that were gone through.
     loaded_bytes: Cell<usize>,
+    /// All that this process has given the store.
+    pub(super) written_bytes: usize,
     pub(super) store: S,
 }
 
@@ -96,6 +101,7 @@ impl<S: Store> Ledger<S> {
             debits: Debits::default(),
             moved_writes: 0,
             older_adds: OlderAdds::default(),
+            overflow: Overflow::default(),
             scratch: Scratch::default(),
             rows: Arc::new(SealedRows::new(store.newest(), seed)),
             spilled_through: None,
@@ -106,14 +112,17 @@ impl<S: Store> Ledger<S> {
             forgotten_through: Epoch(0),
             snapshots: VecDeque::new(),
             inherited: None,
+            old_indexes: OldIndexes::Whole,
             damage: OnceCell::new(),
             work_bytes: Cell::new(0),
             loaded_bytes: Cell::new(0),
+            written_bytes: 0,
             store,
         };
         ledger.metadata = ledger.get(None, &schema::start(schema::METADATA)).unwrap_or_default();
         // The log has all that was spilled, and replaying it will spill again.
         ledger.clear_spill();
+        ledger.clear_scratch(&[schema::REPLACED_INDEX]);
         ledger.recall_recent();
         // A full copy stores no page until the old rows' space is free, and a restart may have come first.
         if ledger.metadata.copying == Some(Selection::Data { after: None }) {
@@ -209,18 +218,14 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     /// Takes the first snapshot of a store that was left at a seal.
-    pub fn resume(&mut self, charter: &Charter) {
+    pub fn resume(&mut self) {
         if self.metadata.frontier == self.applied() && self.metadata.copying.is_none() {
-            self.keep_index_rows(charter);
             self.pin();
         }
     }
 
     /// The store now holds exactly the state at `seal`.
     pub fn reach(&mut self, seal: Seal, charter: &Charter) {
-        if self.inherited.is_none() {
-            self.keep_index_rows(charter);
-        }
         let ended = charter.end_of(seal.report.epoch);
         self.metadata.applied_until = ended;
         self.room.note_applied(seal.report.epoch);
@@ -369,13 +374,21 @@ impl<S: Store + ?Sized> Ledger<S> {
     pub fn write(&mut self, mut batch: Vec<Change>) {
         if self.damage.get().is_none() {
             batch.push(schema::put(schema::start(schema::METADATA), &self.metadata));
+            let rows = batch.iter().flat_map(Change::rows);
+            self.written_bytes +=
+                rows.map(|(name, row)| name.len() + row.map_or(0, <[u8]>::len)).sum::<usize>();
             self.rows.write(batch, self.as_of(), |batch| self.store.write(batch));
         }
+    }
+
+    pub fn written_bytes(&self) -> usize {
+        self.written_bytes
     }
 
     /// Writes rows that change no metadata, and that the cache has `staged`.
     pub(super) fn write_staged(&mut self, rows: SortedRows, staged: &Staged) {
         if self.damage.get().is_none() {
+            self.written_bytes += rows.rows().bytes();
             self.rows.cache.write_staged(staged, || self.store.write(vec![Change::Sorted(rows)]));
         }
     }
@@ -389,8 +402,10 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// Keeps the present state as the snapshot of the applied epoch.
     fn pin(&mut self) {
         self.store.pin(self.applied());
-        let applied = self.applied();
-        self.inherited.get_or_insert_with(|| (applied, self.metadata.undo.clone()));
+        if self.inherited.is_none() {
+            self.inherited = Some((self.applied(), self.metadata.undo.clone()));
+            self.old_indexes = OldIndexes::new(self.applied(), &self.metadata.undo);
+        }
         self.snapshots.push_back((self.applied(), None));
         if self.snapshots.len() > SNAPSHOTS {
             self.unpin_oldest();
@@ -428,6 +443,8 @@ impl<S: Store + ?Sized> Ledger<S> {
     fn unpin_oldest(&mut self) {
         if let Some((epoch, _)) = self.snapshots.pop_front() {
             self.store.unpin(epoch);
+            // The first to go is the one that earlier ones are read from.
+            self.drop_old_indexes();
         }
     }
 

@@ -10,6 +10,7 @@ mod last_writes;
 mod ledger;
 #[cfg(test)]
 pub(crate) mod map_store;
+mod old_indexes;
 mod old_rows;
 mod older_adds;
 pub(crate) mod page_format;
@@ -35,6 +36,7 @@ mod written;
 pub(crate) use holders::Handle;
 pub(crate) use key_table::KeyTable;
 pub(crate) use ledger::{KEY_WORK_BYTES, Ledger};
+pub(crate) use old_indexes::Derived;
 pub(crate) use old_rows::OldRows;
 pub(crate) use ranges::{CutShort, Found, NAMED_LOCKS, Reach};
 pub(crate) use recent::{LastWrite, Watermarks};

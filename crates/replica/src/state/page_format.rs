@@ -7,7 +7,7 @@ use ledgerline_protocol::{
 };
 
 use super::schema::{self, History};
-use crate::io::Snapshot;
+use crate::io::{Onward, Snapshot};
 
 /// A page ends with the row that takes it to either limit.
 pub(crate) const PAGE_BYTES: usize = 1 << 20;
@@ -18,6 +18,10 @@ const HISTORY_PAGE_ROWS: usize = 128;
 
 /// What it costs to find one row, in bytes of reading.
 const ROW_WORK_BYTES: usize = 128;
+
+/// The rows that a split has given to another shard cannot end a page, since each replica deletes them at its own pace.
+/// So after this many in a row, it skips the rest of their group.
+const STRAYS_PASSED: usize = 16;
 
 /// A page that has been cut.
 pub(crate) struct Cut {
@@ -110,11 +114,20 @@ pub(crate) fn cut(snapshot: &dyn Snapshot, query: &PageQuery, owned: Owned) -> P
             (schema::history(*epoch, *row), schema::history(query.at + 1, 0))
         }
     };
-    if from < before {
-        snapshot.scan(&from, &before, &mut |key, value| match schema::is_stray(key, owned) {
-            true => ControlFlow::Continue(()),
-            false => add(key, Some(value.to_vec())),
-        });
-    }
+    let mut strays = 0;
+    snapshot.scan_skipping(from..before, |key, value| {
+        if !schema::is_stray(key, owned) {
+            strays = 0;
+            return if add(key, Some(value.to_vec())).is_break() {
+                Onward::Stop
+            } else {
+                Onward::Next
+            };
+        }
+        strays += 1;
+        let key = schema::key_of(key).filter(|_| strays % STRAYS_PASSED == 0);
+        let group = key.as_ref().and_then(|key| owned.placing_prefix(key.as_str()));
+        group.map_or(Onward::Next, |it| Onward::Past(schema::keyed(schema::DATA, it)))
+    });
     page
 }

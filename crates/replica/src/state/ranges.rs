@@ -424,9 +424,10 @@ impl<S: Store + ?Sized> Ledger<S> {
         limit: usize,
         reach: Reach,
     ) -> Result<Answer, CutShort> {
-        let (walk, [one, other]) = (self.walk(Some(snapshot.base), reach), schema::REPLACED);
-        walk.page((range, owned), walk.sources(range, &[schema::DATA, one, other]), limit, |met| {
-            let replaced = if met.is_in_later_space { &schema::REPLACED[..] } else { &[] };
+        let walk = self.walk(Some(snapshot.base), reach);
+        let sources = walk.sources(range, &[&[schema::DATA][..], &schema::KEPT].concat());
+        walk.page((range, owned), sources, limit, |met| {
+            let replaced = if met.is_in_later_space { &schema::KEPT[..] } else { &[] };
             self.inherited_among(snapshot, &met.key, replaced)
         })
     }

@@ -1,7 +1,7 @@
 //! What the sealed history wrote lately, to hold the store's rows against. `safety/watermark.rs` says what for.
 //!
 //! Memory has the last few seconds of it. While held-up seals resume, an add is held against all that was written since
-//! the hold-up began, so what is older goes to scratch rows.
+//! the hold-up began, so what is older goes to scratch rows. So does whatever would take more than its share of memory.
 
 use std::borrow::Borrow;
 
@@ -16,6 +16,23 @@ use super::schema::{self, History, Stored, Written};
 use super::scratch::ScratchRows;
 use super::slots::Position;
 use crate::io::Store;
+
+/// Memory has them up to this share of the machine's, or up to the least if that is more.
+const MEMORY_ONE_IN: usize = 8;
+const LEAST_BYTES: usize = 384 << 20;
+
+/// What memory has no room for.
+pub(super) struct Overflow {
+    most_bytes: usize,
+    /// The writes through this epoch are in scratch rows, if the watermark has not passed them.
+    through: Epoch,
+}
+
+impl Default for Overflow {
+    fn default() -> Overflow {
+        Overflow { most_bytes: LEAST_BYTES, through: Epoch(0) }
+    }
+}
 
 /// How far back the store's rows are in doubt. It is stored, and a restart reads the history from there.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -118,16 +135,45 @@ fn writes_in(epoch: Epoch, slice: History) -> Vec<(Key, LastWrite)> {
 }
 
 impl<S: Store + ?Sized> Ledger<S> {
+    /// Sizes the room for recent writes, and the cache of rows, by the machine's memory.
+    pub fn size_for(&mut self, memory_bytes: usize) {
+        self.overflow.most_bytes = LEAST_BYTES.max(memory_bytes / MEMORY_ONE_IN);
+        self.sealed_rows().size_for(memory_bytes);
+    }
+
+    /// Memory has the writes after this epoch.
+    pub(super) fn in_memory_after(&self) -> Epoch {
+        self.metadata().watermarks.in_memory.epoch.max(self.overflow.through)
+    }
+
+    /// Moves the oldest epochs' writes out of memory, if the rest would not fit otherwise.
+    fn make_room(&mut self) {
+        if let Some(epoch) = self.keys.excess_writes(self.overflow.most_bytes) {
+            self.overflow.through = self.overflow.through.max(epoch);
+            self.move_out_of_memory();
+        }
+    }
+
+    /// Moves what memory is no longer to have to scratch rows, unless the watermark has passed it.
+    fn move_out_of_memory(&mut self) {
+        let (oldest, through) = (self.metadata().watermarks.oldest.epoch, self.in_memory_after());
+        self.forgotten_through = self.forgotten_through.max(through);
+        let leaving = self.keys.last_writes_of(oldest + 1..=through);
+        self.keys.forget_writes_of(..=through);
+        self.note_written(leaving);
+    }
+
     /// Notes writes that are going into the history.
     pub fn note_written(
         &mut self,
         writes: impl IntoIterator<Item = (impl Borrow<Key>, LastWrite)>,
     ) {
-        let [oldest, in_memory] = self.metadata().watermarks.both();
+        self.make_room();
+        let (oldest, in_memory) = (self.metadata().watermarks.oldest, self.in_memory_after());
         let (mut rows, mut adds) = (ScratchRows::new(), Vec::new());
         for (key, write) in writes.into_iter().filter(|(_, write)| write.epoch > oldest.epoch) {
             let key: &Key = key.borrow();
-            if write.epoch > in_memory.epoch {
+            if write.epoch > in_memory {
                 self.keys.note_write(key, write);
             } else if write.effect == Effect::Added {
                 adds.push((key.clone(), write));
@@ -149,7 +195,8 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// key gets its own as its writer is released.
     pub fn note_release(&mut self, release: &Release) -> Option<Position> {
         let epoch = release.epoch()?;
-        if self.metadata().watermarks.both().iter().all(|it| epoch > it.epoch) {
+        self.make_room();
+        if epoch > self.metadata().watermarks.oldest.epoch.max(self.in_memory_after()) {
             return Some(self.keys.add_writes(release));
         }
         let writes = release.writes.offsets().map(|offset| release.writes.at(offset));
@@ -167,6 +214,7 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     pub(super) fn forget_recent(&mut self) {
         self.keys.forget_writes_of(..);
+        self.overflow.through = Epoch(0);
         self.forget_older();
     }
 
@@ -190,13 +238,11 @@ impl<S: Store + ?Sized> Ledger<S> {
         let [oldest, in_memory] = watermarks.both().map(|it| it.epoch);
         self.forgotten_through = before.last().max(watermarks.last()).max(self.forgotten_through);
         let has_older = self.scratch.has(schema::OLDER_WRITES) || !self.older_adds.is_empty();
-        if has_older && oldest >= in_memory {
+        if has_older && oldest >= self.in_memory_after() {
             self.forget_older();
         }
         if in_memory > before.in_memory.epoch {
-            let leaving = self.keys.last_writes_of(oldest + 1..=in_memory);
-            self.keys.forget_writes_of(..=in_memory);
-            self.note_written(leaving);
+            self.move_out_of_memory();
         }
     }
 
@@ -233,9 +279,9 @@ impl<S: Store + ?Sized> Ledger<S> {
         }
     }
 
-    /// Only a transaction that has long been undecided has a `watermark` from before what is in memory.
+    /// A `watermark` is from before what is in memory if its transaction has long been undecided, or memory is short.
     pub fn has_writes_after(&self, watermark: Epoch) -> bool {
-        watermark >= self.metadata().watermarks.in_memory.epoch
+        watermark >= self.in_memory_after()
     }
 
     /// Whether some keys and ranges show all that the history wrote to them after the `watermark`.

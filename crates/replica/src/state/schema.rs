@@ -33,6 +33,8 @@ pub(crate) const SWEEP: u8 = b's';
 pub(crate) const WANTED: u8 = b'n';
 /// A row of [`DATA`] that was lately replaced or deleted, by its key and then by the epoch that did so.
 pub(crate) const REPLACED: [u8; 2] = [b'u', b'v'];
+/// The same for a row of an index, which is derived from those after a start.
+pub(crate) const REPLACED_INDEX: u8 = b'x';
 /// A spilled transaction, by whether it has committed and then by its stamp. A commit's documents follow it.
 /// The outlines of all come last.
 pub(crate) const SPILLED: u8 = b't';
@@ -45,6 +47,7 @@ pub(crate) const OLDER_WRITES: u8 = b'o';
 /// The same for counters, by the number of their bucket.
 pub(crate) const OLDER_ADDS: u8 = b'p';
 
+pub(crate) const KEPT: [u8; 3] = [REPLACED[0], REPLACED[1], REPLACED_INDEX];
 pub(crate) const SPILL: [u8; 3] = [SPILLED, SPILLED_ADDS, SPILLED_WRITES];
 
 const STAMP_BYTES: usize = 40;
@@ -101,7 +104,9 @@ pub(crate) fn is_cached(row: &[u8]) -> bool {
 
 /// Whether a row is in a space that only `scratch.rs` may read and write.
 pub(crate) fn is_in_spans(row: &[u8]) -> bool {
-    row.first().is_some_and(|space| SPILL.contains(space) || *space == OLDER_WRITES)
+    row.first().is_some_and(|space| {
+        SPILL.contains(space) || [OLDER_WRITES, REPLACED_INDEX].contains(space)
+    })
 }
 
 /// Whether a change clears a range that reaches into [`DATA`].
@@ -486,26 +491,21 @@ pub(crate) fn headers_of_slice(row: &[u8]) -> Option<Vec<Header>> {
     Vec::deserialize(&mut after_keys(row)?).ok()
 }
 
-/// What an encoded [`History::Slice`] did to the keys at these `places`, which ascend. It hashes only their headers.
-pub(crate) fn ops_of_slice(row: &[u8], places: impl Iterator<Item = usize>) -> Option<Vec<Op>> {
-    let (mut rest, mut headers) = (after_keys(row)?, Vec::new());
-    for _ in 0..u32::deserialize(&mut rest).ok()? {
-        headers.push(rest);
-        Header::pass(&mut rest).ok()?;
-    }
+/// What an encoded [`History::Slice`] did to each of its keys. Before level 3 it does not say.
+pub(crate) fn ops_of_slice(row: &[u8]) -> Option<Vec<Op>> {
+    let (headers, written) =
+        <(Vec<Header>, Vec<Written>)>::deserialize(&mut after_keys(row)?).ok()?;
     let authorship = |by: u16| {
-        let header = Header::deserialize(&mut &**headers.get(usize::from(by))?).ok()?;
+        let header = headers.get(usize::from(by))?;
         Some(Authorship { stamp: header.stamp(), author: header.author() })
     };
-    let count = u32::deserialize(&mut rest).ok()?;
-    let mut all = (0..count).map_while(|_| Written::deserialize(&mut rest).ok()).enumerate();
-    let op = |place| match all.find(|(it, _)| *it == place)?.1 {
+    let op = |written| match written {
         Written::Put { by, .. } => authorship(by).map(Op::Put),
         Written::DeletedBy(by) => authorship(by).map(Op::Delete),
         Written::Added(_) => Some(Op::Add),
         Written::Deleted => None,
     };
-    places.map(op).collect()
+    written.into_iter().map(op).collect()
 }
 
 fn after_keys(row: &[u8]) -> Option<&[u8]> {

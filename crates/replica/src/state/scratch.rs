@@ -270,6 +270,7 @@ impl<S: Store + ?Sized> Ledger<S> {
             batch.push((name, Some(value)));
             crowded.extend(self.scratch.space_of(name).add(name, value).then_some(name));
         }
+        self.written_bytes += batch.bytes();
         self.store.write(vec![Change::Rows(batch)]);
         let mut cut = |name: &Vec<u8>| self.scratch.space_of(name).cut(&self.store, name);
         if crowded.into_iter().try_for_each(&mut cut).is_err() {

@@ -123,7 +123,7 @@ impl<S: Store + ?Sized> Ledger<S> {
             });
             assert_eq!((self.keys.count(part), has_rivals), (0, follows_commits));
         }
-        let watermark = self.metadata().watermarks.in_memory.epoch;
+        let watermark = self.in_memory_after();
         for (_, claim) in part.claims().enumerate().filter(|(place, _)| current.has(*place)) {
             let is_true = claim.read.is_none_or(|read| self.version_for(claim) == (read, false));
             let shows =

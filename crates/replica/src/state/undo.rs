@@ -11,12 +11,12 @@ use std::borrow::Borrow;
 use std::ops::{ControlFlow, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Charter, Entry, Epoch, Key, Stamp, Timestamp, Value};
+use ledgerline_protocol::{Charter, Entry, Epoch, Key, Stamp, Timestamp};
 
 use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES, SNAPSHOT_LIFE};
 use super::old_rows::OldRows;
 use super::row_cache::Staged;
-use super::schema::{self, Metadata, REPLACED, RecordRow, Stored};
+use super::schema::{self, KEPT, Metadata, REPLACED, Stored};
 use crate::io::{Change, Rows, SortedRows, Store};
 
 /// The most that is kept of one epoch. A few bytes can delete a document, and must not hold up the seals.
@@ -24,10 +24,6 @@ const REPLACED_BYTES: u64 = 32 << 20;
 
 /// Nor may they fill the disk: an epoch keeps at most this share of what is free.
 const FREE_ONE_IN: u64 = 8;
-
-/// A start goes through what is kept in strides, and gives up the earlier snapshots sooner than take more.
-const STRIDE_BYTES: usize = 64 << 10;
-const STRIDES: usize = 16_384;
 
 /// The most copies that are remembered. Each write to the store repeats them.
 const SKIPS: usize = 16;
@@ -78,6 +74,10 @@ impl Undo {
         (self.filling, self.turned) = (self.filling ^ 1, (epoch, ended));
         let place = self.place();
         std::mem::take(&mut self.is_used[place]).then(|| schema::clear(REPLACED[place]))
+    }
+
+    pub(super) fn has_rows(&self) -> bool {
+        self.is_used.contains(&true)
     }
 
     fn place(&self) -> usize {
@@ -195,46 +195,9 @@ impl<S: Store + ?Sized> Ledger<S> {
         replaced
     }
 
-    /// Adds the rows that the kept records had in their indexes, before this process takes its first snapshot.
-    /// They would be over half of all that is kept, so an epoch leaves them out.
-    pub(super) fn keep_index_rows(&mut self, charter: &Charter) {
-        let (mut rest, mut strides) = (Some(schema::start(REPLACED[0])), 0..STRIDES);
-        while let Some(from) = rest {
-            let stride = strides.next().and_then(|_| self.derive_index_rows(charter, &from));
-            let Some((rows, next)) = stride else {
-                let frontier = self.metadata().frontier;
-                return self.undo_mut().lose_through(frontier);
-            };
-            if rows.iter().len() > 0 {
-                self.write(vec![Change::Rows(rows)]);
-            }
-            rest = next;
-        }
-    }
-
-    /// For one stride of kept records, and where the next begins. It fails if the charter is older than they are.
-    fn derive_index_rows(&self, charter: &Charter, from: &[u8]) -> Option<(Rows, Option<Vec<u8>>)> {
-        let (mut rows, mut bytes, mut next, mut is_known) = (Rows::default(), 0, None, true);
-        let derive = |rows: &mut Rows, name: &[u8], record: RecordRow| {
-            let (key, by) = (schema::key_of(name)?, Epoch(u64::from_be_bytes(*name.last_chunk()?)));
-            let blank = Stored::Record { stamp: record.stamp, value: Value::empty() };
-            for row in charter.index_rows(&key, record.stamp.ts, record.beginning()).ok()? {
-                rows.encode(&[&schema::replaced(name[0], &row, by)], Some(&blank));
-            }
-            Some(())
-        };
-        self.store().scan(None, from, &schema::end(REPLACED[1]), &mut |name, row| {
-            is_known &= RecordRow::of(row).is_none_or(|it| derive(&mut rows, name, it).is_some());
-            bytes += name.len() + row.len();
-            next = (bytes + rows.bytes() >= STRIDE_BYTES).then(|| schema::just_after(name));
-            if next.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        });
-        is_known.then_some((rows, next))
-    }
-
     /// A row was there at a seal if it was written before, and not replaced until after.
     pub fn inherited_entry(&self, snapshot: Inherited, key: &Key) -> Entry {
-        self.inherited_among(snapshot, key, &REPLACED)
+        self.inherited_among(snapshot, key, &KEPT)
     }
 
     /// The same for a key that only these `spaces` can have kept.
@@ -248,10 +211,14 @@ impl<S: Store + ?Sized> Ledger<S> {
             let (from, mut found) = (schema::replaced(space, key, epoch + 1), None);
             let before = schema::after_keyed(space, key.as_str());
             self.note_work(SEEK_WORK_BYTES);
-            self.store().scan(Some(base), &from, &before, &mut |_, row| {
+            let mut first = |_: &[u8], row: &[u8]| {
                 found = Some(row.to_vec());
                 ControlFlow::Break(())
-            });
+            };
+            match schema::is_in_spans(&from) {
+                true => self.note_work(self.scan_scratch(&(from..before), &mut first)),
+                false => self.store().scan(Some(base), &from, &before, &mut first),
+            }
             found
         };
         let newest = self.store().get(Some(base), &schema::keyed(schema::DATA, key.as_str()));

@@ -31,7 +31,7 @@ const CONDEMNING: usize = VOUCH + 2;
 pub(super) struct Scrub {
     /// What the store held when we first served. A later seal shows that peers have the same history.
     first: Option<Epoch>,
-    /// When the last page was begun, and the next is due.
+    /// When the last page was begun, and the next is due. That is never while one is being cut.
     began_at: Timestamp,
     next_at: Timestamp,
     check: Option<Check>,
@@ -92,7 +92,9 @@ impl Syncer {
         let selection = self.scrub.take_turn(cx, at);
         let (us, query) = (Party::Replica(cx.me), PageQuery { at, selection });
         // If it cannot be had now, it is tried again at the next turn.
-        let _ = self.order_page(cx, us, query.clone(), Purpose::Scrub(query));
+        if self.order_page(cx, us, query.clone(), Purpose::Scrub(query)).is_ok() {
+            self.scrub.next_at = Timestamp::NEVER;
+        }
     }
 
     /// Asks our peers about a page that we have cut.

@@ -97,6 +97,12 @@ impl Table {
 
     /// Acts on a fact that is new, or is being replayed from the log.
     fn absorb(&mut self, cx: &mut Context, handle: Handle, fact: Fact, proofs: Option<Proofs>) {
+        if proofs.is_some() || fact.is_commit() {
+            self.latest_agreed = self.latest_agreed.max(self[handle].stamp.ts);
+        }
+        if cx.is_starting() {
+            self.spill.sweep_again(cx.epoch_of(self[handle].stamp));
+        }
         let entry = &mut self[handle];
         let (stamp, could_vote) = (entry.stamp, entry.may_vote());
         entry.state.absorb(fact);

@@ -68,6 +68,8 @@ pub(crate) struct Table {
     pub relocked: Vec<Arc<Part>>,
     listed: commits::Listed,
     newest: commits::Newest,
+    /// The latest time of a transaction that is known to have had a quorum.
+    latest_agreed: Timestamp,
     /// The starts that this process has finished.
     starts: u32,
     /// In replay, the last epoch with a record that rests on one which the log no longer has.
@@ -126,6 +128,11 @@ impl Table {
         let last =
             self.entries.range(..).next_back().map(|last| last.stamp.ts + Duration::from_micros(1));
         cx.charter.end_of(cx.closed()).max(last.unwrap_or_default())
+    }
+
+    /// A time that the shard's clock has reached, whatever ours says: no honest replica speaks of a later one.
+    pub fn latest_agreed(&self) -> Timestamp {
+        self.latest_agreed
     }
 
     /// What we know of a transaction. If it was spilled, this reads the store.

@@ -42,6 +42,13 @@ pub(crate) struct Spill {
     searched_bytes: usize,
 }
 
+impl Spill {
+    /// A start takes in transactions of epochs that have long been closed, and in any order.
+    pub(super) fn sweep_again(&mut self, epoch: Epoch) {
+        self.swept_through = self.swept_through.min(epoch - 1);
+    }
+}
+
 /// Also says whether it is full, so that there may be more.
 fn next_batch<'a>(entries: impl Iterator<Item = &'a Entry>) -> (Vec<Stamp>, bool) {
     let (mut stamps, mut bytes) = (Vec::new(), 0);

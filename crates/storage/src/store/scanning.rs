@@ -11,7 +11,7 @@ use rocksdb::{ErrorKind, ReadOptions};
 
 use super::batch::{Batch, scan_through};
 use super::gaps::{JUMP_ROWS, State, Stretch, Survey};
-use super::{Database, View};
+use super::{Database, Pin, View};
 
 /// A scan that has passed more rows than this, beside those that it found, asks for a survey.
 const SURVEYED_FROM_ROWS: usize = 4_096;
@@ -22,11 +22,11 @@ const SURVEY_BYTES: usize = 4 * limits::SCAN_BYTES;
 
 /// What RocksDB counts as an iterator passes it. The older rows are those that it has shown, and those that were replaced.
 const OLDER_ROWS: PerfMetric = PerfMetric::InternalKeySkippedCount;
-const DELETED_ROWS: PerfMetric = PerfMetric::InternalDeleteSkippedCount;
+pub(super) const DELETED_ROWS: PerfMetric = PerfMetric::InternalDeleteSkippedCount;
 const NEWER_ROWS: PerfMetric = PerfMetric::InternalRecentSkippedCount;
 
 /// Gives a function that says how many such rows this thread has passed since it last said.
-fn tally<const N: usize>(metrics: [PerfMetric; N]) -> impl FnMut() -> usize {
+pub(super) fn tally<const N: usize>(metrics: [PerfMetric; N]) -> impl FnMut() -> usize {
     set_perf_stats(PerfStatsLevel::EnableCount);
     let counts = PerfContext::default();
     let count = move || metrics.iter().map(|it| counts.metric(*it) as usize).sum::<usize>();
@@ -160,25 +160,49 @@ impl Database {
 }
 
 /// One state of the store, for a job.
-pub(super) struct Lent(pub Arc<View>, pub State);
+pub(super) struct Lent(pub Pin, pub State);
 
 impl Snapshot for Lent {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.get(key)
+        self.0.view().get(key)
     }
 
     fn fetch(&self, keys: Vec<Vec<u8>>, room_bytes: usize) -> Vec<(usize, Option<Vec<u8>>)> {
-        self.0.fetch(keys, room_bytes)
+        self.0.view().fetch(keys, room_bytes)
     }
 
-    /// It goes through much that no one will ask for again.
+    /// It goes through much that no one will ask for again. It never gives up, but jumps the gaps, and has any long one
+    /// surveyed that it had to pass.
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
-        self.0.scan_with(false, from..before, visit);
+        let (view, state) = (self.0.view(), self.1);
+        let database = view.frozen.borrow_owner();
+        let stretch = |range: Range<&[u8]>, visit: &mut Visit<'_>| {
+            let mut last = range.start.to_vec();
+            database.iterate(view.options(false), range.clone(), |passed, stop| {
+                if passed > SURVEYED_FROM_ROWS {
+                    database.gaps().want(state.epoch(), &last..range.end);
+                }
+                match stop {
+                    Stop::Row(key, value) if database.is_counted(key) => {
+                        key.clone_into(&mut last);
+                        visit(key, value)
+                    }
+                    Stop::End => ControlFlow::Continue(()),
+                    Stop::Row(..) | Stop::GaveUp => ControlFlow::Break(()),
+                }
+            })
+        };
+        let base = |range: Range<&[u8]>, visit: &mut Visit<'_>| {
+            database.between_gaps(state, range, |range| stretch(range, visit))
+        };
+        if database.failure.get().is_none() {
+            let _ = scan_through(&view.waiting, &base, from..before, visit);
+        }
     }
 
     fn scan_counting(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) -> usize {
         let mut passed = tally([OLDER_ROWS, DELETED_ROWS, NEWER_ROWS]);
-        self.scan(from, before, visit);
+        self.0.view().scan_with(false, from..before, visit);
         passed()
     }
 
@@ -188,9 +212,9 @@ impl Snapshot for Lent {
         most_bytes: usize,
         visit: &mut Visit<'_>,
     ) -> Scanned {
-        let Lent(view, state) = self;
+        let (view, state) = (self.0.view(), self.1);
         let (database, options) = (view.frozen.borrow_owner(), || view.options(true));
-        database.scan_within((*state, &view.waiting), options, range, most_bytes, visit).0
+        database.scan_within((state, &view.waiting), options, range, most_bytes, visit).0
     }
 }
 

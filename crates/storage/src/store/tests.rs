@@ -142,3 +142,43 @@ fn a_regular_flush_holds_nothing_of_the_epoch_after_its_seal() {
     let has = |key: &[u8]| Store::get(&flushed, None, key).is_some();
     assert!(has(b"sealed") && !has(b"unsealed"));
 }
+
+#[test]
+fn a_pinned_snapshot_that_a_job_holds_keeps_no_batch_that_has_been_written() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = stalled(directory.path());
+    store.write(vec![Change::Put { key: vec![1], value: vec![2] }]);
+    store.pin(Epoch(1));
+    let batch = Arc::downgrade(&store.database.backlog.batches()[0]);
+    let snapshot = store.snapshot(Some(Epoch(1)));
+    store.unpin(Epoch(1));
+    store.start_writer().unwrap();
+    drop(store);
+    assert!(batch.upgrade().is_none());
+    assert_eq!(snapshot.get(&[1]), Some(vec![2]));
+}
+
+#[test]
+fn a_jobs_scan_jumps_the_deleted_rows_that_an_earlier_one_has_passed() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
+    let name = |number: u32| [&[1][..], &number.to_be_bytes()].concat();
+    store.write((0..20_000).map(|it| Change::Put { key: name(it), value: vec![] }).collect());
+    store.write((5_000..19_999).map(|it| Change::Delete { key: name(it) }).collect());
+    store.database.backlog.wait();
+    let passed = |store: &RocksStore| {
+        let (mut deleted, mut rows) = (scanning::tally([scanning::DELETED_ROWS]), 0);
+        store.snapshot(None).scan(&[1], &[2], &mut |_, _| {
+            rows += 1;
+            ControlFlow::Continue(())
+        });
+        assert_eq!(rows, 5_001);
+        deleted()
+    };
+    assert!(passed(&store) >= 14_999);
+    store.begin_surveys();
+    while !store.database.gaps().is_idle() {
+        thread::yield_now();
+    }
+    assert_eq!(passed(&store), 0);
+}

@@ -6,9 +6,9 @@ use std::rc::Rc;
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::{Breadth, Done, Goal, ReadError};
 use ledgerline_protocol::{
-    Answer, Check, Draft, Epoch, FeedQuery, Key, KeyRange, Level, MemberId, Peer, Phase, Place,
-    Query, Refusal, ReplicaId, Reply, Request, Row, Scan, ShardId, Statement, TableTerms, Target,
-    Timestamp, Timing, Version, Violation, Write, scan_version,
+    Answer, Check, Draft, Epoch, FeedQuery, Key, KeyRange, Level, MemberId, PageQuery, Peer, Phase,
+    Place, Query, Refusal, ReplicaId, Reply, Request, Row, Scan, Seat, Selection, ShardId,
+    Statement, TableTerms, Target, Timestamp, Timing, Version, Violation, Write, scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Hardware, Rule, Setup, World, client, ms, raw, replica};
@@ -113,6 +113,44 @@ fn beside_a_liar_in_both_halves_only_moved_keys_pause_and_old_receipts_stand() {
     );
     world.settle();
     assert!(replica(1, 0).peers().all(|it| world.count(it, Event::FullCopy) == 0));
+}
+
+/// The halves' groups lie among each other.
+#[test]
+fn a_page_has_all_of_its_halfs_rows_and_loads_few_of_the_others() {
+    const RECORDS: usize = 120;
+    let (mut world, value) = (World::new(Setup::default()), Write::Put(vec![b'x'; 300].into()));
+    let records = |group: String| (0..RECORDS).map(move |it| Key::from(format!("{group}{it}")));
+    for group in keys() {
+        let writes = records(group).map(|key| (key, value.clone())).collect();
+        assert!(is_saved(&mut world, &Draft { writes, ..Draft::default() }));
+    }
+    let begins = split(&mut world);
+    run_to(&mut world, begins + ms(8_000));
+    for shard in [PARENT, CHILD] {
+        let (asker, asked) = (shard.replica(Seat::wrapping(0)), shard.replica(Seat::wrapping(1)));
+        let is_own = |key: &Key| world.charter().locate(key).unwrap().shard == shard;
+        let own = Vec::from_iter(keys().flat_map(records).filter(is_own));
+        let pages = world.hold_if(move |it| {
+            it.is_to(asker) && matches!(it.peer(), Some(Peer::Page { page: Some(_), .. }))
+        });
+        world.take_over(asker);
+        let scanned = |world: &World| world.instance(asked).store().scanned_bytes();
+        let (at, before) = (world.health(asked).applied, scanned(&world));
+        let query = PageQuery { at, selection: Selection::Data { after: None } };
+        world.send(asker, asked, Peer::WantPage { tag: 0, query, full: true });
+        world.run_until(|world| !world.held(pages).is_empty());
+        let Some(Peer::Page { page: Some(page), .. }) = world.held(pages)[0].peer() else {
+            panic!()
+        };
+        let rows = Vec::from_iter(page.rows.iter().filter(|(name, _)| name.starts_with(b"drec/")));
+        assert_eq!(rows.len(), own.len());
+        let page_bytes =
+            page.rows.iter().map(|(_, row)| row.as_ref().unwrap().len()).sum::<usize>();
+        let (passed_bytes, others) =
+            (scanned(&world) - before - page_bytes, 16 * RECORDS - own.len());
+        assert!(passed_bytes < others * 300 / 4, "{passed_bytes} bytes of {others} rows");
+    }
 }
 
 #[test]

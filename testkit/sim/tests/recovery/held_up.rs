@@ -102,6 +102,39 @@ fn large_parts_are_spilled_a_few_at_a_time() {
     assert!(world.count(r, Event::Spilled) >= 4, "32 MiB went out in too few batches");
 }
 
+/// Two of its peers never end their hand-overs, so it takes all and stays a starter.
+#[test]
+fn a_replica_that_returns_during_a_hold_up_spills_what_it_is_handed_before_it_has_started() {
+    for is_wiped in [false, true] {
+        let (mut world, [l, r, a, ..]) =
+            (World::new(Setup { shards: 2, ..Setup::default() }), cast());
+        hold_up_seals(&mut world);
+        world.run_for(ms(4_000));
+        world.crash(r);
+        for number in 0..200 {
+            save(&mut world, &format!("rec/r0/g/{number}"), "saved");
+            world.run_for(ms(200));
+        }
+        if is_wiped {
+            world.wipe(r);
+        }
+        let is_hand_over = |peer: &Peer| matches!(peer, Peer::HandOver(_));
+        let hindered = world.drop_if(move |it| {
+            (it.is_from(l) || it.is_from(a)) && it.peer().is_some_and(is_hand_over)
+        });
+        world.start(r);
+        world.run_for(ms(5_000));
+        assert!(!has_started(&world, r) && world.count(r, Event::HandedOver) >= 200);
+        assert!(world.health(r).transactions < 30, "{}", world.health(r).transactions);
+        world.restart(r);
+        assert!(world.health(r).transactions < 30, "{} in replay", world.health(r).transactions);
+        world.lift(hindered);
+        start_and_await(&mut world, r);
+        assert_eq!(value_at(&mut world, r, "rec/r0/g/7").as_deref(), Some("saved"));
+        world.settle();
+    }
+}
+
 /// No replica is faulty. One member asks about made-up transactions, within its quota. They are aborted,
 /// unless the votes on them are lost.
 fn held_after_made_up_transactions(has_them_decided: bool) -> u64 {

@@ -433,6 +433,23 @@ fn a_replica_that_returns_takes_its_watermark_from_its_peers() {
     assert!(watermark_lag_after(with_a_wild_clock) < 12);
 }
 
+/// It stays a starter for as long as it copies, which may be all the history that is kept.
+#[test]
+fn and_it_does_so_before_its_start_has_ended_whatever_its_clock_says() {
+    for offset_ms in [0, -30_000, 3_600_000] {
+        let lag = watermark_lag_after(|world, r| {
+            drop_peer_to(world, r, |peer| matches!(peer, Peer::Page { .. }));
+            world.wipe(r);
+            world.corrupt(r);
+            world.set_clock(r, offset_ms);
+            world.start(r);
+            world.run_for(ms(8_000));
+            assert_eq!(world.phase(r), Some(Phase::Rejoining));
+        });
+        assert!((5..12).contains(&lag), "{lag} with {offset_ms}");
+    }
+}
+
 /// No process lives to see a watermark that it has noted itself come due.
 #[test]
 fn the_watermark_moves_on_in_a_shard_that_restarts_every_three_seconds() {

@@ -139,3 +139,21 @@ fn a_replica_that_lacks_more_with_each_epoch_stops_serving_and_asking_until_it_h
     world.settle();
     assert_eq!(value_at(&mut world, r, "rec/r0/g/2-99").as_deref(), Some("saved"));
 }
+
+/// A page takes three epochs here, and is otherwise due every two.
+#[test]
+fn the_scrub_orders_no_page_while_the_last_is_being_cut() {
+    let mut setup = Setup::default();
+    (setup.timing.epoch_ms, setup.hardware.background_read) = (50, ms(150));
+    let (mut world, r) = (World::new(setup), cast()[1]);
+    world.run_for(ms(5_000));
+    let asked =
+        world.hold_if(move |it| it.is_from(r) && matches!(it.peer(), Some(Peer::WantPage { .. })));
+    world.run_for(ms(6_000));
+    let mut tags = Vec::from_iter(world.held(asked).iter().map(|it| match it.peer() {
+        Some(Peer::WantPage { tag, .. }) => *tag,
+        _ => unreachable!("no other is held"),
+    }));
+    tags.dedup();
+    assert!((1..=40).contains(&tags.len()), "{} pages", tags.len());
+}

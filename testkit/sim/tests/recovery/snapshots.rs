@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::{
-    Address, Answer, Decision, Digest, Draft, Entry, Epoch, Key, KeyRange, MemberId, Phase,
+    Address, Answer, Decision, Digest, Draft, Entry, Epoch, Key, KeyRange, MemberId, Peer, Phase,
     Proposal, Query, Refusal, ReplicaId, Reply, Request, ShardId, TableTerms, Target, Write,
     encode,
 };
@@ -192,6 +192,54 @@ fn an_index_of_many_replaced_records_reads_the_same_after_a_power_cut() {
         }
         other => panic!("{other:?}"),
     }
+}
+
+/// From a cold disk each would take a read of its own.
+#[test]
+fn a_start_loads_no_replaced_document_and_later_only_those_that_have_an_index() {
+    const BYTES: usize = 100 * 10_000;
+    let tables = TableTerms::from_toml(INDEXED).unwrap();
+    let mut setup = Setup { tables, ..Setup::default() };
+    setup.hardware.background_read = ms(180);
+    let (mut world, r) = (World::new(setup), cast()[1]);
+    let mut epochs = Vec::new();
+    for state in ["open", "done"] {
+        for prefix in ["job/", "rec/r0/g/"] {
+            let mut draft = Draft::default();
+            for key in (0..100).map(|number| Key::from(format!("{prefix}{number}"))) {
+                draft.read(key.clone(), &world.get(AUTHOR, key.clone()));
+                let value = format!("state={state}\n{}", "x".repeat(10_000));
+                draft.writes.insert(key, Write::Put(value.into_bytes().into()));
+            }
+            let submission = world.build(AUTHOR, &draft);
+            assert_saved(&world.commit(&submission));
+        }
+        let now = world.now();
+        world.run_until_sealed(now);
+        epochs.push(world.charter().epoch_of(now));
+    }
+    world.run_for(ms(15_000));
+    // So that no scrub loads anything.
+    stop_seals(&mut world);
+    world.drop_if(|packet| matches!(packet.peer(), Some(Peer::WantPage { .. })));
+    world.run_for(ms(3_000));
+    world.crash(r);
+    world.start(r);
+    let scanned = |world: &World| world.instance(r).store().scanned_bytes();
+    assert!(scanned(&world) < BYTES / 10, "{} bytes before it has started", scanned(&world));
+    start_and_await(&mut world, r);
+    let target =
+        Target::Range { range: KeyRange::prefix("job.by_state/0/open/").into(), limit: 200 };
+    let read = Request::Read { tag: 1, query: Query { target, at: Some(epochs[0]) }, full: true };
+    let early = world.ask(raw(OTHER), r, read.clone());
+    assert!(matches!(early[..], [Reply::Refused { refusal: Refusal::NotReady, .. }]), "{early:?}");
+    world.run_for(ms(10_000));
+    assert!(scanned(&world) < BYTES * 3 / 2, "{} bytes", scanned(&world));
+    let replies = world.ask(raw(OTHER), r, read);
+    let [Reply::Answer { answer: Some(Answer::Rows { rows, .. }), .. }] = &replies[..] else {
+        panic!("{replies:?}")
+    };
+    assert_eq!(rows.len(), 100);
 }
 
 /// It runs for long enough to turn from each space of replaced rows to the other.

@@ -108,3 +108,22 @@ fn an_old_watermark_reads_little_however_long_the_hold_up_and_its_rows_go_with_i
     advance(&mut ledger, EPOCHS, EPOCHS);
     assert!(ledger.store().rows().is_empty());
 }
+
+/// No watermark moves, as in a store that is opened long after its last.
+#[test]
+fn recent_writes_keep_to_their_room_and_each_is_still_held_against_the_store() {
+    let mut ledger = Ledger::open(Map::default(), 0);
+    ledger.overflow.most_bytes = 1 << 20;
+    let record = |epoch: u64, number: u64| Key::from(format!("rec/r0/g/{epoch}-{number}"));
+    for epoch in 1..=EPOCHS {
+        ledger.note_written((0..2_000).map(|it| (record(epoch, it), write(epoch, Effect::Put))));
+        assert!(ledger.keys.last_writes_of(..).len() <= 16_000);
+    }
+    let shows =
+        |key: Key| ledger.shows_writes_after(Epoch(0), [key].iter(), &[], Reach::USUAL).unwrap();
+    assert!((1..=EPOCHS).all(|epoch| !shows(record(epoch, 0)) && shows(record(epoch, 2_000))));
+    advance(&mut ledger, 1, 1);
+    assert!(!ledger.store().rows().is_empty() && !ledger.has_writes_after(Epoch(1)));
+    advance(&mut ledger, EPOCHS, EPOCHS);
+    assert!(ledger.store().rows().is_empty() && ledger.has_writes_after(Epoch(EPOCHS)));
+}
