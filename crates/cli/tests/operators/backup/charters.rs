@@ -152,6 +152,14 @@ async fn compare_after(seed: u64) {
     let mut cluster = TestCluster::start(&Plan::new(1, 8));
     let (newest, rows) = amend_and_write(&mut cluster, &mut StdRng::seed_from_u64(seed)).await;
     let backups = [0, 1, 2].map(|shard| take(&cluster, replica(shard, 0)).path);
+    let listed = ledgerline([
+        "export",
+        "hr.people",
+        "--timeout=2m",
+        "--charter",
+        text(&cluster.charter_path()),
+    ]);
+    assert!(printed_by(&listed).contains("hr.people/m8/1"));
     cluster.kill_all().unwrap();
     let (file, list) = (cluster.dir().join("given.toml"), cluster.dir().join("list"));
     let losses = ["--lost=0", "--as-of=0", "--reconcile", text(&list)];

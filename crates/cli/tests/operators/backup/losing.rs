@@ -305,3 +305,35 @@ async fn so_it_is_whichever_shard_is_lost() {
         recover_from(seed).await;
     }
 }
+
+/// Shard 1 stops just before it would have answered. For all that shard 0 knows, it did, and the author has a proof.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_does_not_guess_an_outcome_that_a_surviving_shard_can_tell() {
+    let mut cluster = TestCluster::start(&Plan::new(3, 8));
+    cluster.wait_until_sealed();
+    ShardId(0).replicas().for_each(|it| drop(take(&cluster, it)));
+    let client = cluster.client(7).await;
+    let work = async |it: Transaction| {
+        ["rec/r0/g/1", "rec/r1/g/1"].into_iter().for_each(|key| it.put(key, "x"));
+        Ok::<_, Error>(())
+    };
+    patiently(|| client.warm_up()).await.unwrap();
+    ShardId(1).replicas().for_each(|it| cluster.pause(it).unwrap());
+    let stranded = patiently(|| client.transact(work)).await;
+    assert!(matches!(stranded, Err(Error::Unknown { .. })), "{stranded:?}");
+    cluster.kill_all().unwrap();
+
+    let file = |name: String| text(&cluster.dir().join(name)).to_owned();
+    let (data, list) = (cluster.data_dir(replica(0, 0)), file("list".into()));
+    let mut words = format!("backup salvage {}", text(&data));
+    for replica in ShardId(0).replicas() {
+        let (data, out) = (cluster.data_dir(replica), file(replica.to_string()));
+        printed_by(&ledgerline(["backup", "tail", text(&data), "--out", &out]));
+        words += &format!(" {out}");
+    }
+    words += &format!(" --charter {} --reconcile {list} --as-of 0", text(&cluster.charter_path()));
+    let salvage = |lost| ledgerline(words.split(' ').chain(["--lost", lost]));
+    assert_fails_with(&salvage("2"), "only the other surviving shards know");
+    assert!(!printed_by(&salvage("1")).contains("rec/r0/g/1"));
+    assert!(fs::read_to_string(list).unwrap().contains("undecided"));
+}
