@@ -377,7 +377,7 @@ async fn a_note_of_any_length_is_kept_and_outlasts_the_loss_of_its_shard() {
     client.vault().save(&draft, &KeyringPlace::of(&path), options).await.unwrap();
     old.said("keys hold m0 ada");
 
-    let mut plan = harbor_plan(1, 8);
+    let mut plan = ledgerline_cluster::Plan { loading: true, ..harbor_plan(1, 8) };
     plan.tables
         .iter_mut()
         .filter(|it| it.name() == "cipherkey")
@@ -385,7 +385,8 @@ async fn a_note_of_any_length_is_kept_and_outlasts_the_loss_of_its_shard() {
     let new = Desk::beside(old.cluster.founded_again(&plan));
     new.said(&format!("keys show --keyring {}", path.display()));
     assert!(!new.run("get request/m0/keyring-0").status.success(), "it is in the loader's way");
-    amend(&new.cluster, |terms| terms.tables = harbor_plan(1, 8).tables).await;
+    amend(&new.cluster, |terms| (terms.tables, terms.loading) = (harbor_plan(1, 8).tables, false))
+        .await;
     new.said(&format!("keys publish --keyring {}", path.display()));
     new.said("keys rotate --lost");
     new.refuses(&forget("ada"), "a hold covers");

@@ -214,7 +214,7 @@ async fn a_loaded_consortium_does_not_take_a_later_key_file_for_the_first() {
     replace_keys(&old, [0, 7]).await;
     old.said("keys rotate --old-key cluster/keys/m0.old");
     (0..2).for_each(|_| drop(old.said("keys rotate --as m1")));
-    let mut plan = harbor_plan(1, 8);
+    let mut plan = ledgerline_cluster::Plan { loading: true, ..harbor_plan(1, 8) };
     let lists = plan.tables.iter().position(|it| it.name() == "cipherkey").unwrap();
     let grants = std::mem::replace(&mut plan.tables[lists].write, vec!["anyone".into()]);
     let keys = (0..8)
@@ -227,7 +227,10 @@ async fn a_loaded_consortium_does_not_take_a_later_key_file_for_the_first() {
         new.said(&format!("txn create {record} {} --as {member}", value.trim()));
     };
     ["cipherkey/m0", "cipherkey/m1"].into_iter().for_each(load);
-    amend(&new.cluster, |terms| terms.tables[lists].write = grants.clone()).await;
+    amend(&new.cluster, |terms| {
+        (terms.tables[lists].write, terms.loading) = (grants.clone(), false)
+    })
+    .await;
     new.refuses(&payment(1), "has been replaced");
     ["request/m0/keyring-0", "request/m1/keyring-1"].into_iter().for_each(load);
     new.refuses(&payment(1), "has been replaced");
