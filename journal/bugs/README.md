@@ -621,3 +621,4 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [925. A restart first read every document that was lately replaced](925-start-reads-replaced-documents.md)
 - [926. Each page of each feed read all of its epochs' history](926-feeds-read-history-for-each-page.md)
 - [927. Unsealed debits grew for as long as seals were held up](927-debits-grow-in-a-hold-up.md)
+- [984. The console left claims out, and did not say what its verdicts were about](984-console-says-too-little.md)

@@ -23,7 +23,7 @@ export function showCluster(status) {
   for (const shard of status.shards) showShard(shard, latest?.shards[shard.shard]);
   latest = status;
   showSummary(status);
-  showStoppages(status.shards.filter((shard) => shard.seals_stopped));
+  showStoppages(status);
   showLiars(replicasOf(status).filter((replica) => replica.evidence));
   showChosen();
 }
@@ -82,11 +82,11 @@ function showShard(shard, before) {
 
 function lookOf({ state, evidence }) {
   if (evidence && state !== "down") return "liar";
-  return state === "serving" || state === "down" ? state : "recovering";
+  return ["serving", "down", "isolated"].includes(state) ? state : "recovering";
 }
 
 function describe({ name, operator, state, evidence }) {
-  const doing = state === "down" ? "not answering" : state.replace("-", " ");
+  const doing = { down: "not answering", isolated: "cut off from its peers" }[state] ?? state.replace("-", " ");
   return `Replica ${name}, run by ${operator}, is ${doing}${evidence ? ` and has been caught lying. ${WHY_IT_STAYS_RED}` : "."}`;
 }
 
@@ -128,13 +128,25 @@ function showSummary(status) {
   else showBadge("good", "Every replica is serving");
 }
 
-function showStoppages(shards) {
-  const explain = ({ shard, stranded }) => {
+function showStoppages(status) {
+  const absent = replicasOf(status).filter(({ state }) => state === "down").map(({ name }) => name);
+  const lostQuorum = ({ shard, replicas }) => {
+    const missing = replicas.filter(({ name }) => absent.includes(name));
+    const names = missing.map(({ name, operator }) => `${name} (${operator})`).join(", ");
+    const step = names ? `Ask the operators to bring back ${names}` : "Ask its operators to check the links between them";
+    return notice("bad", `Shard ${shard} has no quorum. `,
+      `It saves nothing until four replicas serve. ${step}, and see "A shard without its quorum" in the runbooks.`);
+  };
+  // A replica that answers may only be waiting for those that do not.
+  const stoppedSeals = ({ shard, stranded }) => {
     const awaited = [...new Set(stranded.flatMap((transaction) => transaction.waits_for))];
-    const cause = awaited.length ? ` An undecided transaction waits for the vote of ${awaited.join(" or ")}.` : "";
+    const toBlame = awaited.some((it) => absent.includes(it)) ? awaited.filter((it) => absent.includes(it)) : awaited;
+    const cause = toBlame.length ? ` An undecided transaction waits for the vote of ${toBlame.join(" or ")}.` : "";
     return notice("bad", `Shard ${shard} has stopped sealing. `, `Its snapshots, receipts and feeds wait.${cause}`);
   };
-  byId("stoppages").replaceChildren(...shards.map(explain));
+  byId("stoppages").replaceChildren(
+    ...status.shards.filter((shard) => !shard.has_quorum).map(lostQuorum),
+    ...status.shards.filter((shard) => shard.seals_stopped).map(stoppedSeals));
 }
 
 function showBadge(look, text) {

@@ -76,6 +76,16 @@ def break_things(page: Page) -> None:
     expect(page.locator("#liars")).to_contain_text(re.compile(f"s1-4.*signed both.*({lies})"))
 
 
+def miss_an_order(page: Page) -> None:
+    """The error goes once the gateway answers again."""
+    page.route("**/playground**", lambda it: it.abort())
+    page.route("**/playground/replica", lambda it: it.abort())
+    page.get_by_role("button", name="Kill", exact=True).press("Enter")
+    expect(page.locator("#chosen-actions .error")).to_have_text("The gateway is not answering")
+    page.unroute_all(behavior="ignoreErrors")
+    expect(page.locator("#chosen-actions .error")).to_be_empty()
+
+
 def check_a_receipt(page: Page) -> None:
     page.locator("#history li").last.get_by_role("button", name="Check the receipt").click()
     expect(page.locator("#verdict")).to_contain_text(re.compile("^Valid.*by m0.*sealed in epoch"))
@@ -111,6 +121,7 @@ def main(address: str, screenshot: str | None = None) -> None:
         order(page, "s0-2", "Restart as honest")
         expect(page.locator("#s0-2")).to_have_attribute("data-look", "serving")
         restart_the_liar(page)
+        miss_an_order(page)
 
 
 if __name__ == "__main__":

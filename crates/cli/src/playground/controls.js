@@ -4,7 +4,7 @@ import { poll, post } from "./api.js";
 import { chosenReplica, cluster, replicaButtons } from "./cluster.js";
 import { byId, element } from "./page.js";
 
-let settings;
+let settings, failed;
 
 /** A control that is really disabled would lose the focus. */
 const isBusy = (control) => control.ariaDisabled === "true";
@@ -12,9 +12,15 @@ const isBusy = (control) => control.ariaDisabled === "true";
 async function send(control, path, body) {
   if (isBusy(control)) return;
   control.ariaDisabled = "true";
-  failure.textContent = "";
-  await post(path, body).then(show, (error) => (failure.textContent = error.message));
+  showFailure(undefined);
+  const replica = chosenReplica();
+  await post(path, body).then(show, (error) => showFailure({ replica, error }));
   control.ariaDisabled = null;
+}
+
+function showFailure(latest) {
+  failed = latest;
+  failure.textContent = failed?.error.message ?? "";
 }
 
 function order(label, action) {
@@ -49,6 +55,7 @@ function show(latest) {
     byId("toolbar").append(element("label", { class: "row" }, traffic, "Settle sample claims", pace));
   }
   settings = latest;
+  if (failed?.error.kind === "no-answer") showFailure(undefined);
   if (!isBusy(traffic)) traffic.checked = settings.traffic;
   mark();
 }
@@ -56,6 +63,7 @@ function show(latest) {
 /** The cluster does not know who was told to lie. Only this panel does. */
 function mark() {
   if (!settings) return;
+  if (failed && failed.replica !== chosenReplica()) showFailure(undefined);
   for (const [name, button] of replicaButtons()) button.toggleAttribute("data-marked", name in settings.liars);
   const lie = settings.liars[chosenReplica()];
   secret.textContent = lie ? `Told to lie: ${lie}` : "";

@@ -54,3 +54,11 @@ fn stopped_seals_and_a_lost_quorum_are_in_view_on_a_phone() {
     });
     play("stopped_seals", &gateway, &[]);
 }
+
+#[test]
+fn replicas_that_lack_their_peers_are_said_to_be_cut_off_and_those_peers_are_named() {
+    let cluster = TestCluster::start(&Plan::default());
+    let gateway = Gateway::start(&cluster);
+    ShardId(0).replicas().take(3).for_each(|replica| cluster.pause(replica).unwrap());
+    play("cut_off", &gateway, &[]);
+}

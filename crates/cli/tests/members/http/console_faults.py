@@ -3,7 +3,9 @@
 console_faults.py SCENE ADDRESS [ARGUMENT]...
 """
 
+import base64
 import os
+import re
 import signal
 import sys
 from collections.abc import Callable
@@ -20,6 +22,8 @@ def hung_gateway(page: Page, pid: str) -> None:
     os.kill(int(pid), signal.SIGSTOP)
     expect(summary).to_have_text("The gateway is not answering")
     expect(page.locator("main")).to_have_class("stale")
+    page.locator("#liars").scroll_into_view_if_needed()
+    expect(summary).to_be_in_viewport()
     os.kill(int(pid), signal.SIGCONT)
     expect(summary).to_have_text(ALL_WELL)
     expect(page.locator("main")).not_to_have_class("stale")
@@ -38,6 +42,12 @@ def broken_proofs(page: Page, proof: str) -> None:
         expect(page.locator("#verdict")).to_contain_text(verdict)
 
     check(f" {proof[:60]} {proof[60:]} ", "Check", "Valid. Transaction")
+    expect(page.locator("#verdict")).to_contain_text("nothing else on this page")
+    for _ in range(2):
+        with page.expect_response("**/v1/verify") as checked:
+            page.get_by_role("button", name="Change one bit").click()
+        assert not checked.value.json().get("valid")
+    check(base64.b64decode(proof).decode(errors="replace"), "Check", "base64 FILE")
     for text in proof[1:], proof[:-1], proof[:-8], f"“{proof}”":
         for button in "Check", "Change one bit":
             check(text, button, "This is not a whole proof")
@@ -75,11 +85,26 @@ def stopped_seals(page: Page) -> None:
         box = margin.bounding_box()
         assert box and box["x"] + box["width"] <= PHONE["width"], box
     expect(page.locator("#stoppages")).to_contain_text("waits for the vote of s1-")
+    expect(page.locator("#stoppages")).to_contain_text("Ask the operators to bring back s1-0 (")
     expect(page.locator("#margins")).to_contain_text("0 of 2 shards can take another fault")
     assert page.evaluate("document.documentElement.scrollWidth") <= PHONE["width"]
 
 
-SCENES: list[Callable[..., None]] = [hung_gateway, broken_proofs, expired_token, stopped_seals]
+def cut_off(page: Page) -> None:
+    """Half of the only shard is down."""
+    expect(page.locator("#s0-5")).to_have_attribute("data-look", "isolated")
+    expect(page.locator("#stoppages")).to_contain_text(
+        re.compile(r"bring back s0-0 .*s0-2 \S+ and see")
+    )
+
+
+SCENES: list[Callable[..., None]] = [
+    hung_gateway,
+    broken_proofs,
+    expired_token,
+    stopped_seals,
+    cut_off,
+]
 
 scene, address, *arguments = sys.argv[1:]
 with browsing(address, PHONE) as page:
