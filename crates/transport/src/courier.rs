@@ -51,7 +51,7 @@ fn converse(
     revocation: Revocation,
     patience: Duration,
 ) -> Result<Freezes, Fault> {
-    let present = Roll::of(chain.shared_at(SystemTime::now().into()).clone());
+    let present = Roll::of(chain.seats_by(SystemTime::now().into()).clone());
     let (roll, key) = (Roll { chain: chain.clone(), ..present }, key());
     let mut socket = Err(io::ErrorKind::AddrNotAvailable.into());
     let terms = roll.replica(to).ok_or(Fault::Rejecting(Rejection::UnknownKey))?;

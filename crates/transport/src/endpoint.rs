@@ -127,7 +127,7 @@ impl Endpoint {
             Some(Party::Replica(replica)) => Some(replica),
             _ => None,
         };
-        let present = Roll::of(charter.shared_at(SystemTime::now().into()).clone());
+        let present = Roll::of(charter.seats_by(SystemTime::now().into()).clone());
         let roll = Roll { chain: charter, ..present };
         Endpoint::with(Credentials::claiming(key.public(), roll, key)?, seat, Lanes::new(1))
     }

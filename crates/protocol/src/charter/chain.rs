@@ -206,6 +206,17 @@ impl Charter {
         chain.find(|charter| charter.begins <= ts).expect("the first has always governed")
     }
 
+    /// A time that has come, whatever a clock says: the stamp of the newest link, which its voters waited for.
+    /// Every version but the newest had begun by then.
+    pub fn proven_time(&self) -> Timestamp {
+        self.amendment().map_or(Timestamp::default(), |it| it.proof.header.ts())
+    }
+
+    /// The version to connect by. However slow the `clock` is, at most one of its keys in each shard has been retired.
+    pub fn seats_by(self: &Arc<Self>, clock: Timestamp) -> &Arc<Charter> {
+        self.shared_at(clock.max(self.proven_time()))
+    }
+
     /// Whose key this is in any version. No key is ever two parties'.
     pub fn holder(&self, key: &PublicKey) -> Option<Party> {
         self.chain().find_map(|charter| charter.party(key))

@@ -20,9 +20,10 @@ impl Lifecycle {
     /// The version of the charter whose replicas we are to be connected with. Even an empty disk goes back
     /// by only one change of keys. That one could commit only because the keys before it were done with.
     pub fn seats<'a>(&self, cx: &'a Context) -> &'a Arc<Charter> {
-        let earliest = cx.charter.at(cx.now).rekeyed_at() - Duration::from_micros(1);
+        let now = cx.now.max(cx.charter.proven_time());
+        let earliest = cx.charter.at(now).rekeyed_at() - Duration::from_micros(1);
         let born_at = cx.charter.born_at(cx.me.shard);
-        cx.charter.shared_at(cx.sealed_through().clamp(earliest, cx.now).max(born_at))
+        cx.charter.shared_at(cx.sealed_through().clamp(earliest, now).max(born_at))
     }
 
     /// The old keys that we keep to but do not listen to. If we are cut off, they may be long done with,
