@@ -36,7 +36,7 @@ pub enum Done {
     Receipts(Result<Box<Verified<Receipts>>, ReadError>),
     /// `None` before the shard's first seal.
     Seal(Result<Option<Verified<Seal>>, ReadError>),
-    /// Whether the shard seemed to have its quorum before the deadline.
+    /// Whether the shard seemed to have its quorum before the deadline, or a quorum said what was asked about.
     Quorum(bool),
     /// One replica's word, unchecked.
     Audit(Result<Box<AuditAnswer>, ReadError>),

@@ -7,9 +7,9 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    AuditQuery, Charter, Check, ClockOffset, Finding, Header, Key, KeyRange, Level, PROBE, Query,
-    ReceiptsQuery, Refusal, ReplicaId, Reply, Request, ShardId, Stamp, Subject, Submission, Tag,
-    Target, Timestamp, TransactionId, Use, Verifier,
+    AuditQuery, Charter, Check, ClockOffset, Epoch, Finding, Header, Key, KeyRange, Level, PROBE,
+    Query, ReceiptsQuery, Refusal, ReplicaId, Reply, Request, ShardId, Stamp, Subject, Submission,
+    Tag, Target, Timestamp, TransactionId, Use, Verifier,
 };
 
 use crate::context::Context;
@@ -137,7 +137,7 @@ impl Session {
     fn hear_of_charter(&mut self, from: ReplicaId, reply: Reply) {
         match reply {
             Reply::CharterVersion(version) => {
-                self.follower.hear_version(from, version, &self.charter);
+                self.follower.hear_notice(from, version, &self.charter);
             }
             Reply::Amendment(link) => {
                 if let Some(longer) = self.follower.hear_link(from, *link, &self.charter) {
@@ -295,6 +295,11 @@ impl Session {
         self.look_up(shard, Question::NewestSeal, deadline)
     }
 
+    /// Asks whether `shard` no longer keeps `epoch`. Ends in [`Done::Quorum`].
+    pub fn has_pruned(&mut self, shard: ShardId, epoch: Epoch, deadline: Timestamp) -> Tag {
+        self.look_up(shard, Question::Pruned(epoch), deadline)
+    }
+
     /// Waits until `shard` is [`reachable`](Self::reachable). Ends in [`Done::Quorum`].
     pub fn await_quorum(&mut self, shard: ShardId, deadline: Timestamp) -> Tag {
         self.look_up(shard, Question::Quorum, deadline)
@@ -405,6 +410,15 @@ impl Session {
                 *finding = Finding::Pending.max(*finding);
             }
         }
+        // A page of a feed is cut by the grants of the moment, so it can be judged only by a chain that is no shorter
+        // than its sender's. A replica announces that on the connection before it answers by it.
+        if let Some(version) = self.follower.announced_by(from)
+            && let Reply::Answer { tag, .. } = reply
+            && self.is_feed_read(tag)
+        {
+            self.follower.hear_version(from, version, &self.charter);
+            reply = Reply::Refused { subject: Subject::Tag(tag), refusal: Refusal::NotReady };
+        }
         if !self.may_only_lag(&reply) {
             self.health.heard(from, &reply, self.last_step);
         }
@@ -433,6 +447,11 @@ impl Session {
             self.inbox.extend(others.iter().map(|tag| (*tag, from, reply.clone())));
             self.inbox.push((*last, from, reply));
         }
+    }
+
+    fn is_feed_read(&self, tag: Tag) -> bool {
+        let machine = self.tasks.get(&tag).map(|task| &task.machine);
+        matches!(machine, Some(Machine::Read(read)) if read.is_of_feed())
     }
 
     /// A replica in full service is also "not ready" for a snapshot, a feed or an audit that it has yet

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Ack, Address, Amendment, Batch, Charter, Draft, Evidence, Header, Invalid, Kind, MemberId,
-    MemberTerms, Party, Peer, Phase, Position, Proof, Proposal, Query, Reason, Refusal, ReplicaId,
-    Reply, Request, Seal, SealedIds, ShardId, Signer, Stamp, StartNumber, Statement, Submission,
-    TableTerms, Target, Terms, Version, Viewpoint, Violation, Write,
+    Ack, Address, Amendment, Batch, Charter, Draft, Epoch, Evidence, FeedQuery, Header, Invalid,
+    Kind, MemberId, MemberTerms, Party, Peer, Phase, Place, Position, Proof, Proposal, Query,
+    Reason, Refusal, ReplicaId, Reply, Request, Seal, SealedIds, ShardId, Signer, Stamp,
+    StartNumber, Statement, Submission, TableTerms, Target, Terms, Version, Viewpoint, Violation,
+    Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{
@@ -615,6 +616,27 @@ fn a_replica_is_not_left_in_doubt_about_a_change_that_its_peers_have_long_forgot
         world.settle();
         proof_in(write(&mut world, LODGER, KEY));
     }
+}
+
+/// A page is cut by the grants of the moment, so a client could take an empty one for true.
+#[test]
+fn a_client_takes_no_page_of_a_feed_until_it_has_the_charter_that_cut_it() {
+    let mut world = World::new(Setup::default());
+    let hidden = world.drop_if(|packet| {
+        packet.to == client(LODGER) && matches!(packet.reply(), Some(Reply::Amendment(_)))
+    });
+    proof_in(write(&mut world, LODGER, KEY));
+    let change = proposal(&world, |terms| terms.timing.retention_epochs += 1);
+    enact(&mut world, &change);
+    run_until_it_begins(&mut world, &change);
+    let (from, through) = (Place::start_of(Epoch(1)), Epoch(1));
+    let query = FeedQuery { shard: SHARD, prefix: "rec".into(), from, through };
+    let query = Query { target: Target::Changes(query.into()), at: None };
+    let early = world.read(LODGER, query.clone(), Breadth::Narrow);
+    assert!(matches!(early, Done::Read(Err(_))), "{early:?}");
+    world.lift(hidden);
+    assert!(matches!(world.read(LODGER, query, Breadth::Narrow), Done::Read(Ok(_))));
+    assert_eq!(world.chain_of(LODGER).version(), 2);
 }
 
 /// To a client that has missed the change too, that key's word would count towards a quorum.

@@ -1,6 +1,6 @@
 //! Following the chain of charters, one link at a time, from whoever claims to have more of it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,9 +26,23 @@ pub(crate) struct Follower {
     /// At most one for each replica. They take turns, so that a liar cannot keep the others out.
     said: VecDeque<Said>,
     ask_at: Timestamp,
+    /// The replicas whose latest notice was of a longer chain than ours, whether or not they have proved it.
+    ahead: BTreeMap<ReplicaId, u32>,
 }
 
 impl Follower {
+    /// A replica has announced the length of its chain.
+    pub fn hear_notice(&mut self, replica: ReplicaId, version: u32, charter: &Charter) {
+        self.ahead.insert(replica, version);
+        self.ahead.retain(|_, version| *version > charter.version());
+        self.hear_version(replica, version, charter);
+    }
+
+    /// The version that `replica` has announced, if we lack it.
+    pub fn announced_by(&self, replica: ReplicaId) -> Option<u32> {
+        self.ahead.get(&replica).copied()
+    }
+
     pub fn hear_version(&mut self, replica: ReplicaId, version: u32, charter: &Charter) {
         match self.said.iter_mut().find(|it| it.replica == replica) {
             Some(it) => (it.version, it.askings) = (version.max(it.version), 0),
@@ -53,6 +67,7 @@ impl Follower {
     /// The chain has grown to `version`, by whatever means.
     pub fn reached(&mut self, version: u32) {
         self.said.retain(|it| it.version > version);
+        self.ahead.retain(|_, announced| *announced > version);
         self.said.iter_mut().for_each(|it| it.askings = 0);
         self.ask_at = Timestamp::default();
     }

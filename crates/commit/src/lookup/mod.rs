@@ -6,10 +6,10 @@ mod follower;
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{FAULTS, OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
+use ledgerline_protocol::quorum::{BLOCKING, FAULTS, OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
 use ledgerline_protocol::{
-    AuditQuery, Key, Receipts, ReceiptsQuery, Refusal, ReplicaId, Reply, Request, Seal, Seat,
-    ShardId, Stamp, Tag, Timestamp,
+    AuditQuery, Epoch, Key, Receipts, ReceiptsQuery, Refusal, ReplicaId, Reply, Request, Seal,
+    Seat, ShardId, Stamp, Tag, Timestamp,
 };
 
 pub(crate) use self::follower::Follower;
@@ -28,6 +28,8 @@ pub(crate) enum Question {
     Header(Key, Stamp),
     NewestSeal,
     Quorum,
+    /// It is put as a question about the epoch's report, which a replica keeps for as long as its outcomes.
+    Pruned(Epoch),
     Health(Seat),
     Freezes(Seat),
     Audit(Seat, AuditQuery),
@@ -39,7 +41,7 @@ impl Question {
             Question::Receipts(_) => Done::Receipts(Err(error)),
             Question::Header(..) => Done::Header(Err(error)),
             Question::NewestSeal => Done::Seal(Err(error)),
-            Question::Quorum => Done::Quorum(false),
+            Question::Quorum | Question::Pruned(_) => Done::Quorum(false),
             Question::Audit(..) => Done::Audit(Err(error)),
             Question::Health(_) => Done::Health(Err(error)),
             Question::Freezes(_) => Done::Freezes(Err(error)),
@@ -57,6 +59,8 @@ pub(crate) struct Lookup {
     /// Likewise.
     receipts: [Option<Box<Receipts>>; REPLICAS],
     was_checked: [bool; REPLICAS],
+    /// Who has said that it has not pruned the epoch.
+    keeps: [bool; REPLICAS],
     found: Option<Done>,
     rounds: u32,
     ask_at: Timestamp,
@@ -65,7 +69,8 @@ pub(crate) struct Lookup {
 
 impl Lookup {
     pub fn new(tag: Tag, shard: ShardId, question: Question, deadline: Timestamp) -> Lookup {
-        let (refusals, seals, receipts, was_checked, found, rounds, ask_at) = Default::default();
+        let (refusals, seals, receipts, was_checked, keeps, found, rounds, ask_at) =
+            Default::default();
         Lookup {
             tag,
             shard,
@@ -74,6 +79,7 @@ impl Lookup {
             seals,
             receipts,
             was_checked,
+            keeps,
             found,
             rounds,
             ask_at,
@@ -104,6 +110,7 @@ impl Lookup {
             (&Question::Audit(seat, _), Reply::Audit { answer, .. }) if seat == from.seat => {
                 self.found = Some(Done::Audit(Ok(answer)));
             }
+            (Question::Pruned(_), Reply::Audit { .. }) => self.keeps[from.seat.index()] = true,
             (Question::Receipts(_), Reply::Receipts { receipts, .. }) => {
                 self.receipts[from.seat.index()] = Some(receipts);
             }
@@ -131,7 +138,12 @@ impl Lookup {
             return Some(done);
         }
         let lacking = self.refusals.iter().filter(|refusal| **refusal == Some(Refusal::NotKept));
-        if lacking.count() >= RESPONSIVE && self.laps() > 1 {
+        if let Question::Pruned(_) = self.question {
+            let is_gone = lacking.count() >= OVERLAP;
+            if is_gone || self.keeps.iter().filter(|it| **it).count() >= BLOCKING {
+                return Some(Done::Quorum(is_gone));
+            }
+        } else if lacking.count() >= RESPONSIVE && self.laps() > 1 {
             return Some(self.question.failed(ReadError::Refused(Refusal::NotKept)));
         }
         if is_due {
@@ -156,6 +168,10 @@ impl Lookup {
                 {
                     context.send(replica, Request::Receipts { tag, query: query.clone() });
                 }
+                Question::Pruned(through) if !self.keeps[replica.seat.index()] => {
+                    let query = AuditQuery::Reports { through };
+                    context.send(replica, Request::Audit { tag, query });
+                }
                 Question::Header(ref key, stamp) => {
                     context.send(replica, Request::FindHeader { tag, key: key.clone(), stamp })
                 }
@@ -171,6 +187,7 @@ impl Lookup {
                 }
                 Question::Quorum
                 | Question::Receipts(_)
+                | Question::Pruned(_)
                 | Question::Health(_)
                 | Question::Freezes(_)
                 | Question::Audit(..) => {}

@@ -311,7 +311,7 @@ impl Read {
         matches!(self.query.target, Target::Table(_))
     }
 
-    fn is_of_feed(&self) -> bool {
+    pub fn is_of_feed(&self) -> bool {
         matches!(self.query.target, Target::Changes(_))
     }
 

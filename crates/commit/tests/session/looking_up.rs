@@ -2,8 +2,8 @@
 
 use ledgerline_commit::{Done, ReadError};
 use ledgerline_protocol::{
-    Draft, Epoch, ReceiptsQuery, Refusal, Reply, Request, Seal, SealedIds, ShardId, Sought,
-    Statement, Subject, Version,
+    AuditAnswer, Draft, Epoch, ReceiptsQuery, Refusal, Reply, Request, Seal, SealedIds, ShardId,
+    Sought, Statement, Subject, Version,
 };
 use ledgerline_samples::{INSURER, build, receipts, signatures};
 
@@ -133,4 +133,19 @@ fn two_near_replicas_that_are_behind_do_not_hide_a_seal_that_four_have() {
     script.step();
     let [Done::Seal(Ok(Some(seal)))] = &script.done[..] else { panic!("{:?}", script.done) };
     assert_eq!(seal.report.epoch, Epoch(99), "it made do with the first four answers");
+}
+
+#[test]
+fn an_epoch_is_gone_only_on_the_word_of_four() {
+    for (lacking, keeping) in (0..=6).flat_map(|it| (0..=6 - it).map(move |other| (it, other))) {
+        let mut script = Script::idle();
+        let tag = script.session.has_pruned(ShardId(0), Epoch(9), script.deadline());
+        script.step();
+        let (subject, refusal) = (Subject::Tag(tag), Refusal::NotKept);
+        script.say(0, &ALL[..lacking], |_| Reply::Refused { subject, refusal });
+        let answer = Box::new(AuditAnswer::Reports(Vec::new()));
+        script.say(0, &ALL[6 - keeping..], |_| Reply::Audit { tag, answer: answer.clone() });
+        script.run(TIMEOUT_MS);
+        assert_eq!(script.done, [Done::Quorum(lacking >= 4)], "{lacking} and {keeping}");
+    }
 }

@@ -6,6 +6,7 @@ mod chattering;
 mod checking;
 mod committing;
 mod finishing;
+mod following;
 mod lagging;
 mod layers;
 mod looking_up;
