@@ -181,7 +181,12 @@ impl Client {
     }
 
     fn feed(&self, prefix: String, start: Start) -> Result<Feed, Failure> {
-        Feed::of_changes(self.runtime, self.client.clone(), prefix, start.parse()?)
+        Feed::of_changes(
+            self.runtime,
+            self.client.clone(),
+            prefix,
+            start.parse(self.runtime, &self.client)?,
+        )
     }
 
     fn flush(&self, py: Python<'_>) {

@@ -1,7 +1,7 @@
 //! The change feed, and any feed that an application makes of it.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -23,9 +23,11 @@ pub enum Start {
 }
 
 impl Start {
-    pub fn parse(self) -> Result<rust::Start, Failure> {
+    /// A feed may be opened only when it is first read, so "now" is marked at once.
+    pub fn parse(self, runtime: Runtime, client: &rust::Client) -> Result<rust::Start, Failure> {
+        let _inside = runtime.tokio()?.enter();
         Ok(match self {
-            Start::Text(text) if text == "now" => rust::Start::AsAt(Instant::now()),
+            Start::Text(text) if text == "now" => rust::Start::AsAt(client.moment()),
             Start::Text(text) if text == "oldest" => rust::Start::Oldest,
             Start::Text(text) if text == "kept" => rust::Start::Kept,
             Start::Text(cursor) => rust::Start::After(cursor.parse()?),

@@ -180,6 +180,18 @@ impl Error {
         Error::Unknown { header: sent.header.clone(), submission, sent: Some(sent) }
     }
 
+    /// Whether it is a denial that another version of the charter might not give.
+    pub(crate) fn may_be_amended(&self) -> bool {
+        use Violation::{Amount, Frozen, Malformed, TooLarge, Unbalanced, WriteOnce, WrongKind};
+        match self {
+            // No amendment changes a limit or a table's kind, or ends a key's freeze.
+            Error::Denied(
+                TooLarge | Amount | Malformed | WrongKind | WriteOnce | Unbalanced | Frozen,
+            ) => false,
+            _ => matches!(self, Error::Denied(_) | Error::BrokenRule { .. }),
+        }
+    }
+
     /// Gives a broken rule the name that it has in the charter.
     pub(crate) fn named(self, charter: &Charter) -> Error {
         let Error::Denied(Violation::Rule(id)) = self else { return self };

@@ -58,6 +58,7 @@ pub use api::client::Client;
 pub use api::cursor::Cursor;
 pub use api::feed::{Feed, Start};
 pub use api::freeze::{FreezeError, FreezeOptions, Freezing, FrozenKey, ShardFreezing, freeze};
+pub use api::moment::Moment;
 pub use api::nested::Nested;
 pub use api::outcome::Outcome;
 pub use api::pace::{Pace, Turn, in_parallel, worker_threads};
@@ -86,7 +87,7 @@ pub use ledgerline_secrecy as secrecy;
 pub use ledgerline_transport::{FileError, read_charter, read_key, read_revocation};
 #[doc(hidden)]
 pub use link::{Asked, Meter};
-pub use link::{Attempt, Commit, Explanation, RangeRead, ReplyTime, on_behalf_of};
+pub use link::{Attempt, Commit, Explanation, Present, RangeRead, ReplyTime, on_behalf_of};
 pub use vault::{
     Draft, FormerRole, NotSaved, SETTLING, Vault, VaultError, decrypt_parts, past_records,
     secrecy_tables,

@@ -155,7 +155,7 @@ pub async fn run(arguments: Arguments, application: &dyn Application) -> anyhow:
         Arguments::Submit { proposals, member, force } => {
             submit(&gather(&proposals)?, &member, force).await
         }
-        Arguments::Fetch(member) => member.keep(member.connect().await?.charter()),
+        Arguments::Fetch(member) => member.fetch().await,
     }
 }
 
@@ -194,6 +194,25 @@ impl Member {
         client.keep_charter_in(&self.charter);
         patiently(self.timeout, async || client.newest_charter().await).await?;
         Ok(client)
+    }
+
+    async fn fetch(&self) -> anyhow::Result<()> {
+        let (charter, key) = (Arc::new(read_charter(&self.charter)?), read_key(&self.key)?);
+        // A member that has been given a new key has no other with which to fetch the change that says so.
+        if charter.holder(&key.public()).is_none() {
+            let fetch =
+                async || Client::fetch_charter(levels::spoken(), charter.clone(), &key).await;
+            return match patiently(self.timeout, fetch).await {
+                Err(Error::Unavailable(Outage::Rejected(_))) => Err(Error::Stranger.into()),
+                chain => self.keep(&*chain?),
+            };
+        }
+        let client = self.connect().await?;
+        self.keep(client.charter())?;
+        if let Err(frozen) = client.require_unfrozen().await {
+            tracing::warn!("{frozen}");
+        }
+        Ok(())
     }
 
     fn keep(&self, charter: &Charter) -> anyhow::Result<()> {

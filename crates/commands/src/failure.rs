@@ -157,9 +157,10 @@ impl Failure {
             Error::Unavailable(Outage::TooOld(_)) => {
                 advised(Exit::Unavailable, "See docs/operate/rolling-upgrades.md.")
             }
-            Error::Unavailable(Outage::Rejected(_)) => {
-                advised(Exit::Unavailable, "Check that the charter is the one that they run with.")
-            }
+            Error::Unavailable(Outage::Rejected(_)) => advised(
+                Exit::Unavailable,
+                "Check that the charter is the one that they run with, and that no amendment has replaced this key.",
+            ),
             Error::Expired(Expiry::Transaction) => advised(
                 Exit::NotFound,
                 "It may have been saved: read what it wrote. Fetch receipts in time, and keep them.",

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use ledgerline_client::{
     Charter, Client, FreezeError, FreezeOptions, Freezing, FrozenKey, Revocation, ShardFreezing,
@@ -101,8 +101,8 @@ fn stop_key(arguments: &Arguments) -> anyhow::Result<()> {
 
 /// Freezes a key that an export says was frozen, unless this consortium has given its member another.
 pub async fn carry_over(client: &Client, revocation: Revocation) -> anyhow::Result<()> {
-    let charter = client.charter().clone();
-    if charter.member_from(SystemTime::now().into(), &revocation.key).is_none() {
+    let (present, charter) = (client.present().await?, client.charter().clone());
+    if charter.member_from(present.earliest(), &revocation.key).is_none() {
         return Ok(());
     }
     let deliver = move || freeze(&charter, revocation, FreezeOptions::default());
@@ -111,12 +111,8 @@ pub async fn carry_over(client: &Client, revocation: Revocation) -> anyhow::Resu
     if lacking.is_empty() { Ok(()) } else { Err(unconfirmed(&freezing, &lacking).into()) }
 }
 
-fn line(ShardFreezing { shard, has_begun, holders, is_frozen }: &ShardFreezing) -> String {
-    let state = match (is_frozen, has_begun) {
-        (true, _) => "frozen",
-        (false, true) => "not confirmed",
-        (false, false) => "not yet begun",
-    };
+fn line(ShardFreezing { shard, holders, is_frozen }: &ShardFreezing) -> String {
+    let state = if *is_frozen { "frozen" } else { "not confirmed" };
     format!("shard {}: {state}, {holders} of {REPLICAS} replicas have it", shard.0)
 }
 
@@ -135,7 +131,7 @@ fn refused(error: FreezeError) -> Failure {
 fn unconfirmed(freezing: &Freezing, lacking: &[ShardId]) -> Failure {
     let advice = match freezing.shards.iter().any(|it| it.is_frozen) {
         true => {
-            "A shard that is down learns of it from the others when it returns. Run this again to confirm that."
+            "A shard that is down, or has yet to start, learns of it from the others when it runs. Run this again to confirm that."
         }
         false => {
             "The key may still work. Check the network and the charter file, and run this again."

@@ -120,8 +120,8 @@ pub async fn feed(
     shared.as_stored(vec![&mut subscription.prefix]).await?;
     let mut feed = shared.client.feed(&subscription.prefix, start).await?;
     if subscription.once {
-        let (now, charter) = (shared.client.learn_time().await?, shared.client.charter());
-        feed.stop_after(charter.epoch_of(now + charter.timing().skew()));
+        let present = shared.client.present().await?;
+        feed.stop_after(shared.client.charter().epoch_of(present.latest()));
     }
     let subscriber = Subscriber {
         feed,

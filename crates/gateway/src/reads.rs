@@ -302,8 +302,8 @@ pub(crate) async fn snapshot_at(
     epoch: Option<Whole<u64>>,
 ) -> Result<Option<Snapshot>, Problem> {
     let Some(epoch) = epoch.map(|epoch| Epoch(epoch.0)) else { return Ok(None) };
-    let now = client.learn_time().await?;
-    if epoch > client.charter().epoch_of(now) {
+    let is_after = |time| epoch > client.charter().epoch_of(time);
+    if is_after(client.past()) && is_after(client.present().await?.time()) {
         let detail = "that epoch is in the future: /v1/snapshot names the newest";
         return Err(Problem::new(ProblemType::NotFound, detail));
     }

@@ -6,16 +6,17 @@ use std::time::Duration;
 use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use ledgerline_client::{Charter, Client, ClusterStatus, ReplicaStatus, ShardStatus};
+use futures::TryFutureExt;
+use ledgerline_client::{Charter, Client, ClusterStatus, Error, ReplicaStatus, ShardStatus};
 use ledgerline_protocol::{Contradiction, Phase};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::Problem;
 use crate::forms::Base64;
 use crate::meter::Second;
 use crate::metrics::MEDIA_TYPE;
 use crate::shared::{Shared, State};
+use crate::{Problem, ProblemType};
 
 const PATIENCE: Duration = Duration::from_millis(1_500);
 
@@ -124,8 +125,10 @@ pub struct Lie {
 /// See every replica's health, and any evidence of lying
 #[utoipa::path(get, path = "/v1/status", tag = "Operations",
     responses((status = OK, description = "Every shard, in order", body = Status)))]
-pub async fn status(shared: State) -> Json<Status> {
-    Json(Status::new(&shared.client, &*shared.cluster_status().await))
+pub async fn status(shared: State) -> Result<Json<Status>, Problem> {
+    let status = shared.cluster_status().await;
+    shared.client.check_welcome().await?;
+    Ok(Json(Status::new(&shared.client, &status)))
 }
 
 impl Status {
@@ -138,7 +141,7 @@ impl Status {
         Status {
             frozen: frozen.collect(),
             member: client.name().to_owned(),
-            role: charter.member(client.member()).role.clone(),
+            role: client.role().unwrap_or_default().into(),
             clock_ahead_ms: client.clock_offset().0 / 1_000,
             level: charter.level().0,
             pending_change: (client.now() < charter.begins()).then(|| PendingChange {
@@ -224,8 +227,15 @@ pub async fn healthz() -> &'static str {
     responses((status = OK, description = "It does", body = String)))]
 pub async fn readyz(shared: State) -> Result<&'static str, Problem> {
     let client = shared.client.clone();
-    shared.readiness.latest(async move { client.check_ready().await }).await?;
-    Ok("ready\n")
+    let check = async move { tokio::try_join!(client.check_ready(), client.require_unfrozen()) };
+    match shared.readiness.latest(check.map_ok(drop)).await {
+        Ok(()) => Ok("ready\n"),
+        // A probe has no token that could be at fault.
+        Err(frozen @ Error::Denied(_)) => {
+            Err(Problem::new(ProblemType::Unavailable, frozen.to_string()))
+        }
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Metrics for Prometheus

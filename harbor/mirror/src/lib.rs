@@ -201,7 +201,8 @@ async fn follow(
     epoch: Epoch,
     batch: usize,
 ) -> Result<Option<Vec<Key>>, Error> {
-    use ledgerline_client::Error::Denied;
+    use ledgerline_client::Error::{Denied, Expired};
+    use ledgerline_client::Expiry;
     if epoch == Epoch(0) || epoch + FEED_EPOCHS < snapshot.epoch() {
         return Ok(None);
     }
@@ -217,7 +218,7 @@ async fn follow(
             let changes: Option<Vec<_>> = feeds.into_iter().collect();
             Ok(changes.map(|all| all.into_iter().flatten().map(|change| change.key).collect()))
         }
-        Err(error) if is_history_gone(&error) => Ok(None),
+        Err(error) if is_history_gone(&error) || error == Expired(Expiry::Grants) => Ok(None),
         Err(error) => Err(error.into()),
     }
 }

@@ -14,7 +14,8 @@ use crate::feed::{Feed, Source, Start};
 
 #[pyfunction]
 pub fn inbox(client: &Client, start: Start) -> Result<Feed, Failure> {
-    let (runtime, client, start) = (client.runtime, client.client.clone(), start.parse()?);
+    let (runtime, client) = (client.runtime, client.client.clone());
+    let start = start.parse(runtime, &client)?;
     Feed::new(runtime, move || {
         let (client, start) = (client.clone(), start.clone());
         async move { Ok(Inbox::open(&client, start).await?) }

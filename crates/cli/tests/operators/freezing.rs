@@ -157,3 +157,21 @@ fn a_wrong_file_freezes_nothing() {
     assert_eq!(run("freeze").status.code(), Some(2));
     assert_ends(run("freeze --key keys/m1.key --timeout 100ms"), 6, "The key may still work");
 }
+
+/// To a machine whose clock is slow, a shard that is down looks just like this one.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_freeze_does_not_take_its_clocks_word_that_a_shard_has_yet_to_begin() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    let shard = ledgerline_protocol::ShardTerms {
+        region: "r1".into(),
+        ..cluster.next_shard(ShardId(0)).unwrap()
+    };
+    let chain = commit_ahead(&cluster, 3_600, |terms| terms.add_shard(shard.clone())).await;
+    let revocation = Revocation::of(cluster.member_key(MemberId(7)));
+    let lacking = |timeout| {
+        Vec::from_iter(freeze(&chain, revocation, FreezeOptions { timeout }).unwrap().lacking())
+    };
+    assert!(lacking(std::time::Duration::from_secs(2)).contains(&ShardId(1)));
+    cluster.grow(chain.clone(), None).unwrap();
+    assert_eq!(lacking(PATIENCE), []);
+}

@@ -11,11 +11,12 @@ use ledgerline_protocol::{
     Charter, ClockOffset, Header, Health, Levels, MemberId, Phase, ReplicaId, SecretKey, ShardId,
     Timestamp,
 };
+use ledgerline_transport::Rejection;
 
 use crate::attempt::Member;
 use crate::attempt::holding::Holding;
 use crate::error::{Error, Outage};
-use crate::link::{Link, Meter, ReplyTime};
+use crate::link::{Link, Meter, Present, ReplyTime};
 use crate::time::{TIMEOUT, now};
 
 /// One member's client. Clones share its connections and caches, and may be used concurrently.
@@ -41,6 +42,16 @@ impl Client {
         key: &SecretKey,
     ) -> Result<Client, Error> {
         Member::new(levels, &charter, key).map(Client)
+    }
+
+    /// The newest chain of charters, for a `key` that may be only in a later version than `charter` has.
+    #[doc(hidden)]
+    pub async fn fetch_charter(
+        levels: Levels,
+        charter: Arc<Charter>,
+        key: &SecretKey,
+    ) -> Result<Arc<Charter>, Error> {
+        Link::fetch_chain(levels, charter, key).await
     }
 
     /// Has it add each newer charter that it verifies to the file that its own came from. It warns if it cannot.
@@ -72,7 +83,7 @@ impl Client {
     }
 
     /// The version of the charter that governs at present. Whatever depends on roles, grants, rules or
-    /// shards should go by this. It asks the replicas only if a transaction would.
+    /// shards should go by this. It asks the replicas, as [`present`](Self::present) does.
     pub async fn governing_charter(&self) -> Result<&Charter, Error> {
         let now = self.learn_time().await?;
         Ok(self.charter().at(now))
@@ -119,15 +130,31 @@ impl Client {
         charter.filter(|charter| !header.is_ahead_of(charter)).ok_or_else(unknown)
     }
 
-    /// The time by the replicas' clocks, as well as this client knows it. Before its first call that is
-    /// only the machine's, so outside a transaction use [`learn_time`](Self::learn_time).
+    /// An estimate of the time by the replicas' clocks. It rests on the machine's, which may have stood still or leapt.
+    /// Voters check a transaction's timestamp. Outside one, use [`present`](Self::present).
     pub fn now(&self) -> Timestamp {
         self.link().now()
     }
 
-    /// The same, once replicas have told it. It asks them only if a transaction would.
+    /// Asks the replicas for the time, and makes sure that [`charter`](Self::charter) is the newest. It takes one round
+    /// trip, which calls that come at about the same time share.
+    pub async fn present(&self) -> Result<Present, Error> {
+        self.link().present().await
+    }
+
+    /// The same, with another `timeout`.
+    pub async fn present_within(&self, timeout: Duration) -> Result<Present, Error> {
+        self.link().present_by(now() + timeout).await
+    }
+
+    /// A time that has come, by what replicas have told this client or have proved. It may be long ago.
+    pub fn past(&self) -> Timestamp {
+        self.link().past()
+    }
+
+    /// The [time](Present::time) of the [present](Self::present).
     pub async fn learn_time(&self) -> Result<Timestamp, Error> {
-        self.link().learn_time().await
+        self.present().await.map(Present::time)
     }
 
     /// How far the member's clock was ahead of the replicas' when this client last looked. It
@@ -192,8 +219,19 @@ impl Client {
             let quorum = answers.take(OVERLAP).count().await == OVERLAP;
             quorum.then_some(()).ok_or(Outage::NoQuorum(shard))
         };
-        try_join_all(self.charter().placing_at(self.now()).shards().map(greet)).await?;
-        Ok(())
+        match try_join_all(self.charter().placing_at(self.now()).shards().map(greet)).await {
+            Ok(_) => Ok(()),
+            Err(outage) => self.check_welcome().await.and(Err(outage.into())),
+        }
+    }
+
+    /// Fails if this client's key has been retired, by a link that it has verified or on the word of four replicas of
+    /// one shard. The replicas' silence is then no outage. It asks them nothing, so it comes after a call that has.
+    pub async fn check_welcome(&self) -> Result<(), Error> {
+        match self.charter().member_from(self.link().past(), &self.link().key) {
+            Some(_) => self.link().driver().check_welcome_of(OVERLAP).await,
+            None => Err(Outage::Rejected(Rejection::UnknownKey).into()),
+        }
     }
 
     /// Sends the outcomes that were waiting to share a packet. A process that exits without either

@@ -13,10 +13,11 @@ use ledgerline_protocol::{
 use super::client::Client;
 use super::cursor::{Cursor, Narrowed};
 use super::feed_rights::FeedRights;
+use super::moment::Moment;
 use super::snapshot::Snapshot;
 use crate::error::{Error, Outage};
 use crate::link::Reading;
-use crate::time::{TIMEOUT, now};
+use crate::time::TIMEOUT;
 
 /// A seal that is overdue is asked for this many times an epoch.
 const POLLS_PER_EPOCH: u32 = 4;
@@ -44,7 +45,7 @@ pub enum Start {
     /// To add a feed to what a snapshot shows, start it [since](Self::Since) [`Snapshot::as_of`].
     Now,
     /// As [`Now`](Self::Now) would have, at an earlier moment.
-    AsAt(Instant),
+    AsAt(Moment),
     /// With the first change ever. Once any have expired, that ends in [`Error::CursorExpired`].
     Oldest,
     /// As far back as replicas are sure to keep: nearly the retention period. It leaves out the rest.
@@ -104,25 +105,24 @@ impl Client {
     /// Follows a table (`claim`), the keys that begin with some whole segments (`claim/r0/`), or
     /// one key. It yields only what this member may read, however much else is there.
     pub async fn feed(&self, prefix: &str, start: Start) -> Result<Feed, Error> {
-        let called_at =
-            if let Start::AsAt(moment) = start { now() - moment.elapsed() } else { now() };
         let stem = Scope::stem(prefix);
         let feed = (self.charter().consortium(), self.name(), stem);
         let feed = Hasher::new("feed").with(&feed).finish();
         // No change to the charter moves a table. So a feed that needs no clock can be opened in an
         // outage, and leaves the charter to its first page.
-        let needs_charter = match start {
+        let start = match start {
             // Its shards and its prefix may be newer than this client's charter.
             Start::After(cursor) if cursor.is_of(feed) => {
                 let resumed_at = cursor.epochs().filter(|_| cursor.note.is_none()).collect();
                 return Ok(Feed { resumed_at, ..Feed::new(self, stem, cursor) });
             }
-            Start::Now | Start::AsAt(_) | Start::Kept => true,
-            Start::After(_) | Start::Oldest | Start::Since(_) => false,
+            start => start,
         };
-        if needs_charter || self.charter().scope(prefix).is_err() {
-            self.learn_charter(TIMEOUT).await?;
+        if self.charter().scope(prefix).is_err() {
+            self.present().await?;
+            self.charter().scope(prefix)?;
         }
+        let first = self.first_epoch_of(start).await?;
         let charter = self.charter();
         let scope = charter.scope(prefix)?;
         let from = |epoch: Epoch| {
@@ -140,45 +140,75 @@ impl Client {
                     .collect(),
             )
         };
-        if let Some(shard) = scope.shards.first().filter(|_| needs_charter) {
-            self.check_clock(*shard).await;
-        }
-        let cursor = match start {
-            Start::Now | Start::AsAt(_) => {
-                // A transaction may be stamped with any time whose epoch has not closed.
-                let open_for = charter.timing().close_after() + charter.timing().skew();
-                from(charter.epoch_of(self.link().clock.offset().to_theirs(called_at) - open_for))
-            }
-            Start::Oldest => from(Epoch(1)),
-            Start::Kept => from(charter.kept_from(charter.epoch_of(self.now()), RETENTION_MARGIN)),
-            Start::Since(time) => from(charter.epoch_of(time)),
-            Start::After(_) => return Err(Error::BadCursor),
-        };
-        let mut feed = Feed::new(self, stem, cursor);
+        let mut feed = Feed::new(self, stem, from(first));
         feed.note_rights();
         Ok(feed)
     }
 
+    async fn first_epoch_of(&self, start: Start) -> Result<Epoch, Error> {
+        // A transaction may be stamped with any time whose epoch has not closed.
+        let open_at = |it| self.charter().epoch_of(it - self.charter().timing().close_after());
+        Ok(match start {
+            Start::Now => open_at(self.present().await?.earliest()),
+            Start::AsAt(moment) => {
+                self.learn_charter(TIMEOUT).await?;
+                open_at(moment.earliest().await?)
+            }
+            Start::Oldest => Epoch(1),
+            Start::Kept => {
+                let (present, charter) = (self.present().await?, self.charter());
+                charter.kept_from(charter.epoch_of(present.time()), RETENTION_MARGIN)
+            }
+            Start::Since(time) => self.charter().epoch_of(time),
+            Start::After(_) => return Err(Error::BadCursor),
+        })
+    }
+
     /// The next page from a place, if there is a seal as late as `floor`. It goes at least as far as the `query` asks.
-    async fn feed_page(&self, query: FeedQuery, floor: Epoch) -> Fetched {
+    /// If its caller `ends_at_lull`, it makes sure that such a lull is not one of stopped seals.
+    async fn feed_page(&self, query: FeedQuery, floor: Epoch, ends_at_lull: bool) -> Fetched {
         let FeedQuery { shard, through: sealed, .. } = query;
-        // The answer may lie unread for as long as the feed's caller is busy.
-        let (asked, through) = (now(), self.newest_epoch(shard).await?.max(sealed));
+        let mut through = self.newest_epoch(shard).await?.max(sealed);
+        let mut stoppage = None;
+        if through < floor
+            && (ends_at_lull || self.stoppage_at(shard, through, self.now()).is_some())
+        {
+            let newest;
+            (newest, stoppage) = self.stoppage(shard, through, self.present().await?).await?;
+            through = through.max(newest);
+        }
         // Its table may have come with a shard that has no seal yet.
         if through < floor
             || self.link().placing_in(through, shard).await?.scope(query.prefix.as_str()).is_err()
         {
-            let stoppage = self.stoppage(shard, through, asked);
             return Ok(News::Nothing(Lull { sealed: through, stoppage }));
         }
         let (page, came) = self.read_changes(FeedQuery { through, ..query }).await?;
         Ok(News::Page { page, through, came })
     }
 
-    /// A page, and when it came.
+    /// A page, and a time whose rights it was cut by.
     async fn read_changes(&self, query: FeedQuery) -> Result<(FeedPage, Timestamp), Error> {
-        let may_be_pruned = self.has_expired(query.from.epoch, query.through);
-        let (prefix, asked) = (query.prefix.clone(), self.now());
+        let (prefix, sealed) = (&query.prefix, self.charter().end_of(query.through - 1));
+        let mut may_ask_again = true;
+        loop {
+            let asked = self.link().past().max(sealed);
+            let page = self.read_page(query.clone()).await?;
+            // The chain now has every version that can have cut it. The time matters only if they differ.
+            let came = match self.feed_rights(prefix).are_settled(asked) {
+                true => asked,
+                false => self.present().await?.time(),
+            };
+            match self.feed_rights(prefix).check_page(asked, came) {
+                // It now knows better when it asks.
+                Err(Error::Unavailable(_)) if std::mem::take(&mut may_ask_again) => {}
+                checked => return checked.map(|()| (page, came)),
+            }
+        }
+    }
+
+    async fn read_page(&self, query: FeedQuery) -> Result<FeedPage, Error> {
+        let may_be_pruned = self.may_have_pruned(query.from.epoch, query.through);
         let target = Target::Changes(Box::new(query));
         match self.link().read(target, &Reading::outside_call(None)).await {
             Ok(Answer::Changes(page)) => {
@@ -188,8 +218,7 @@ impl Client {
                     self.newest_charter().await?;
                     return Err(Refusal::NotReady.into());
                 }
-                let came = self.now();
-                self.feed_rights(&prefix).check_page(asked, came).map(|()| (*page, came))
+                Ok(*page)
             }
             Ok(_) => Err(Refusal::Invalid.into()),
             Err(Error::Unavailable(Outage::Refused(Refusal::NotKept))) if may_be_pruned => {
@@ -199,9 +228,10 @@ impl Client {
         }
     }
 
-    /// The changes of one page. The `query` is then for the next.
-    async fn turn_page(&self, query: &mut FeedQuery) -> Result<Vec<Change>, Error> {
-        let (FeedPage { changes, next }, _) = self.read_changes(query.clone()).await?;
+    /// The changes of one page that follows the snapshot at `epoch`. The `query` is then for the next.
+    async fn turn_page(&self, query: &mut FeedQuery, epoch: Epoch) -> Result<Vec<Change>, Error> {
+        let (FeedPage { changes, next }, came) = self.read_changes(query.clone()).await?;
+        self.feed_rights(&query.prefix).require_kept(self.charter().end_of(epoch), came)?;
         query.from = next;
         Ok(changes)
     }
@@ -220,7 +250,8 @@ impl Client {
 
 impl Snapshot {
     /// The part of a [feed](Client::feed) that leads from the snapshot at `epoch` to this one, or `None` if
-    /// that is over `limit` changes. It suits a copy that must always be of one moment.
+    /// that is over `limit` changes. It suits a copy that must always be of one moment. It fails with
+    /// [`Expiry::Grants`](crate::Expiry::Grants) if the member may now read less of `prefix` than at any time since `epoch`.
     pub async fn changes_after(
         &self,
         prefix: &str,
@@ -230,7 +261,7 @@ impl Snapshot {
         let of_shard = |mut query: FeedQuery| async move {
             let mut changes = Vec::new();
             while query.from.epoch <= query.through && changes.len() <= limit {
-                changes.extend(self.client().turn_page(&mut query).await?);
+                changes.extend(self.client().turn_page(&mut query, epoch).await?);
             }
             Ok::<_, Error>(changes)
         };
@@ -257,7 +288,7 @@ impl Snapshot {
             }
             let last = if weight >= limit { next } else { self.epoch().min(next + LEAD_EPOCHS) };
             let due = queries.iter_mut().filter(|it| it.from.epoch <= last);
-            let pages = try_join_all(due.map(|it| self.client().turn_page(it))).await?;
+            let pages = try_join_all(due.map(|it| self.client().turn_page(it, epoch))).await?;
             for change in pages.into_iter().flatten() {
                 weight +=
                     1 + change.record.as_ref().map_or(0, |(_, it)| it.len() / BYTES_PER_CHANGE);
@@ -269,10 +300,7 @@ impl Snapshot {
 
     /// For each shard, the first page that leads from the snapshot at `epoch` to this one.
     async fn queries_after(&self, prefix: &str, epoch: Epoch) -> Result<Vec<FeedQuery>, Error> {
-        let (client, through) = (self.client(), self.epoch());
-        client.learn_charter(TIMEOUT).await?;
-        let witness = client.charter().placing_in(through).scope(prefix)?.shards[0];
-        let charter = client.link().placing_in(through, witness).await?;
+        let (charter, through) = (self.placing_of(prefix).await?, self.epoch());
         let scope = charter.scope(prefix)?;
         let of_shard = |&shard| {
             let first = charter.first_epoch(charter.ancestor_of(shard)).max(epoch + 1);
@@ -333,10 +361,10 @@ impl Feed {
             }
             for shard in std::mem::take(&mut self.idle) {
                 let wait = self.client.until_closed(self.cursor.places[&shard].epoch);
-                self.ask(shard, if wait.is_zero() { wait } else { wait + poll });
+                self.ask(shard, if wait.is_zero() { wait } else { wait + poll }, false);
             }
             if let Some((shard, Lull { stoppage, .. })) = self.receive().await? {
-                self.ask(shard, poll);
+                self.ask(shard, poll, false);
                 if let Some(stoppage) = stoppage.filter(|_| Instant::now() >= self.warn_at) {
                     self.warn_at = Instant::now() + WARN_EVERY;
                     return Err(stoppage.into());
@@ -360,7 +388,7 @@ impl Feed {
                 !exhausted.contains(shard) && self.last.is_none_or(|last| reached <= last)
             };
             let due: Vec<_> = self.idle.extract_if(.., is_due).collect();
-            due.iter().for_each(|shard| self.ask(*shard, Duration::ZERO));
+            due.iter().for_each(|shard| self.ask(*shard, Duration::ZERO, true));
             asked.extend(due);
             if self.asking.is_empty() {
                 return stopped.map_or(Ok(None), |outage: Outage| Err(outage.into()));
@@ -371,7 +399,7 @@ impl Feed {
                 (self.cursor.places[&shard].epoch, self.cursor.floor(shard, self.client.charter()));
             let has_more = |last: Epoch| reached <= last && sealed < last.max(floor);
             if stoppage.is_none() && self.last.is_some_and(has_more) {
-                self.ask(shard, self.poll());
+                self.ask(shard, self.poll(), true);
             } else {
                 self.idle.push(shard);
                 if asked.contains(&shard) {
@@ -391,7 +419,7 @@ impl Feed {
         self.client.charter().timing().epoch() / POLLS_PER_EPOCH
     }
 
-    fn ask(&mut self, shard: ShardId, wait: Duration) {
+    fn ask(&mut self, shard: ShardId, wait: Duration, ends_at_lull: bool) {
         let (client, prefix) = (self.client.clone(), self.prefix.clone());
         let (from, through) = (self.cursor.places[&shard].clone(), self.sealed);
         let floor = self.cursor.floor(shard, client.charter());
@@ -399,7 +427,8 @@ impl Feed {
             if !wait.is_zero() {
                 tokio::time::sleep(wait).await;
             }
-            (shard, client.feed_page(FeedQuery { shard, prefix, from, through }, floor).await)
+            let query = FeedQuery { shard, prefix, from, through };
+            (shard, client.feed_page(query, floor, ends_at_lull).await)
         }));
     }
 

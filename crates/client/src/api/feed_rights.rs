@@ -28,17 +28,46 @@ impl FeedRights<'_> {
         version.chain().any(|earlier| !left.includes(&self.under(earlier)))
     }
 
-    /// Checks a page that was `asked` for at one time, and `came` at another. If it passes, it lacks nothing for
+    /// How far a replica's clock may be from a time that others have told.
+    fn doubt(&self) -> Duration {
+        2 * self.chain.timing().skew()
+    }
+
+    /// The versions from the one that governs `since` through `last`.
+    fn versions<'a>(
+        &self,
+        since: Timestamp,
+        last: &'a Charter,
+    ) -> impl Iterator<Item = &'a Charter> {
+        let first = self.chain.at(since).version();
+        last.chain().take_while(move |it| it.version() >= first)
+    }
+
+    /// Whether they are the same in every version that can have cut a page which was `asked` for after this time.
+    pub fn are_settled(&self, asked: Timestamp) -> bool {
+        self.versions(asked - self.doubt(), self.chain).skip(1).all(|it| {
+            let (newest, other) = (self.under(self.chain), self.under(it));
+            newest.includes(&other) && other.includes(&newest)
+        })
+    }
+
+    /// Fails if a page that `came` at this time leaves out keys that the member could read at any time `since` then.
+    pub fn require_kept(&self, since: Timestamp, came: Timestamp) -> Result<(), Error> {
+        let version = self.chain.at(came);
+        let mut earlier = self.versions(since, version).skip(1);
+        let are_kept = earlier.all(|it| self.under(version).includes(&self.under(it)));
+        are_kept.then_some(()).ok_or(Error::Expired(Expiry::Grants))
+    }
+
+    /// Checks a page that was `asked` for after one time, and `came` before another. If it passes, it lacks nothing for
     /// a withdrawn right that the member had at the second.
     pub fn check_page(&self, asked: Timestamp, came: Timestamp) -> Result<(), Error> {
-        let (version, doubt) = (self.chain.at(came), 2 * self.chain.timing().skew());
+        let (version, doubt) = (self.chain.at(came), self.doubt());
         let rights = self.under(version);
         if rights.is_empty() && self.are_narrowed(version) {
             return Err(Violation::MayNotRead.into());
         }
-        let earliest = self.chain.at(asked - doubt).version();
-        let mut in_question =
-            self.chain.at(came + doubt).chain().take_while(|it| it.version() >= earliest);
+        let mut in_question = self.versions(asked - doubt, self.chain.at(came + doubt));
         match in_question.any(|it| self.are_narrowed(it) && !self.under(it).includes(&rights)) {
             true => Err(Refusal::NotReady.into()),
             false => Ok(()),

@@ -6,7 +6,8 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures::future::{join_all, ready, try_join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_commit::{Done, Session};
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
@@ -51,8 +52,6 @@ pub struct Freezing {
 #[derive(Clone, Debug)]
 pub struct ShardFreezing {
     pub shard: ShardId,
-    /// Until the charter that adds it is in force, nothing needs its replicas.
-    pub has_begun: bool,
     /// How many replicas say that they have the revocation on disk.
     pub holders: usize,
     /// Whether those are a quorum, so that the key can commit nothing new there.
@@ -61,8 +60,10 @@ pub struct ShardFreezing {
 
 impl Freezing {
     /// The shards that did not confirm it. They learn of it from any replica that has it, once they reach one.
+    ///
+    /// One that an amendment is about to add counts too. Only this machine's clock could say that it has not begun.
     pub fn lacking(&self) -> impl Iterator<Item = ShardId> {
-        self.shards.iter().filter(|it| it.has_begun && !it.is_frozen).map(|it| it.shard)
+        self.shards.iter().filter(|it| !it.is_frozen).map(|it| it.shard)
     }
 }
 
@@ -170,7 +171,6 @@ fn summarize(charter: &Charter, revocation: &Revocation, answers: &[Answers]) ->
     let answers = Vec::from_iter(answers.iter().map(|it| it.by(|answer| answer.clone().ok())));
     let of_shard = |(shard, answers): (ShardId, &Tally<Freezes>)| ShardFreezing {
         shard,
-        has_begun: charter.placing_at(now()).has_shard(shard),
         holders: answers.count(|it| it.has(&revocation.key)),
         is_frozen: revocation.is_held_by(answers),
     };
@@ -191,12 +191,30 @@ pub struct FrozenKey {
 }
 
 impl Client {
-    /// For a call that cannot tell a freeze from silence.
-    pub(super) async fn require_unfrozen(&self) -> Result<(), Error> {
-        let own = self.charter().at(self.now()).key_of(Party::Member(self.member()));
-        match self.frozen_keys(TIMEOUT).await.iter().any(|it| Some(it.key) == own) {
-            true => Err(Violation::Frozen.into()),
-            false => Ok(()),
+    /// Fails with [`Violation::Frozen`] if a replica shows the revocation of this client's key. It waits for a quorum of
+    /// each shard at most, so it passes in an outage.
+    pub async fn require_unfrozen(&self) -> Result<(), Error> {
+        if self.charter().level_at(self.now()) < Level::THIRD {
+            return Ok(());
+        }
+        let shows_it = |freezes: Freezes| {
+            let own = freezes.revocations.into_iter().find(|it| it.key == self.link().key);
+            ready(own.is_some_and(|it| it.is_genuine()))
+        };
+        let ask = |shard: ShardId| async move {
+            let asked = shard.replicas().map(|replica| self.freezes_of(replica, TIMEOUT));
+            let answers = FuturesUnordered::from_iter(asked).filter_map(ready).take(OVERLAP);
+            if answers.any(shows_it).await { Err(Violation::Frozen) } else { Ok(()) }
+        };
+        try_join_all(self.link().placing().shards().map(ask)).await?;
+        Ok(())
+    }
+
+    async fn freezes_of(&self, replica: ReplicaId, patience: Duration) -> Option<Freezes> {
+        let start = move |session: &mut Session| session.freezes(replica, now() + patience);
+        match self.link().driver().ask(start).await {
+            Ok(Done::Freezes(Ok(freezes))) => Some(*freezes),
+            _ => None,
         }
     }
 
@@ -204,13 +222,8 @@ impl Client {
         if self.charter().level_at(self.now()) < Level::THIRD {
             return Vec::new();
         }
-        let ask = |replica: ReplicaId| async move {
-            let start = move |session: &mut Session| session.freezes(replica, now() + patience);
-            match self.link().driver().ask(start).await {
-                Ok(Done::Freezes(Ok(freezes))) => Some((replica, *freezes)),
-                _ => None,
-            }
-        };
+        let ask =
+            |replica| async move { Some((replica, self.freezes_of(replica, patience).await?)) };
         let answers = join_all(self.charter().replicas().map(ask)).await;
         frozen_by(self.charter(), self.now(), answers.into_iter().flatten())
     }

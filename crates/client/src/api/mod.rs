@@ -10,6 +10,7 @@ mod feed_rights;
 mod footprint;
 pub mod freeze;
 mod layer;
+pub mod moment;
 pub mod nested;
 pub mod outcome;
 pub mod pace;

@@ -1,5 +1,6 @@
 //! Learning what became of a transaction.
 
+use std::future::ready;
 use std::time::Duration;
 
 use ledgerline_commit::{Done, Goal};
@@ -40,11 +41,11 @@ impl Client {
     pub async fn provenance(&self, key: &Key, stamp: Stamp) -> Result<Verified<Proof>, Error> {
         let deadline = now() + TIMEOUT;
         self.link().learn_charter_by(deadline).await?;
-        let shard = self.link().written_in(key, stamp)?;
+        let shard = self.link().judged(|| ready(self.link().written_in(key, stamp))).await?;
         let header = self.link().find_header(key, stamp, deadline).await;
         let epoch = self.charter().epoch_of(stamp.ts);
         if header == Err(Refusal::NotKept.into())
-            && self.has_expired(epoch, self.newest_epoch(shard).await?)
+            && self.has_expired(shard, epoch, self.newest_epoch(shard).await?).await
         {
             return Err(Error::Expired(Expiry::Transaction));
         }

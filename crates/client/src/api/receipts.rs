@@ -66,7 +66,7 @@ impl Client {
             by_seal.entry((epoch, shard)).or_default().push(sought);
         }
         // Replicas prune in order, and later than the charter says after an outage. So years of older epochs need
-        // no question, once a shard has said that an expired one is gone.
+        // no question, once a shard has said that an expired one is gone. The clock only chooses when to ask that.
         let expired = self.charter().expired_through(self.charter().epoch_of(self.link().now()));
         let gone_through = &Mutex::new(BTreeMap::new());
         let mut queries = Vec::new();
@@ -78,7 +78,10 @@ impl Client {
                         return Ok(None);
                     }
                     let answer = self.ask_receipts(shard, query).await?;
-                    if answer.is_none() && epoch <= expired {
+                    if answer.is_none()
+                        && epoch <= expired
+                        && self.link().has_pruned(shard, epoch).await
+                    {
                         gone_through.lock().entry(shard).or_insert(epoch);
                     }
                     Ok::<_, Error>(answer)

@@ -10,7 +10,8 @@ use ledgerline_protocol::{Charter, Epoch, Header, ShardId, Timestamp, Violation}
 use super::client::Client;
 use super::snapshot::Snapshot;
 use crate::error::{Error, Expiry, Outage};
-use crate::time::{TIMEOUT, now};
+use crate::link::Present;
+use crate::time::TIMEOUT;
 
 /// Seals count as stopped once the next is this much later than it could have been. With the default
 /// timing, the newest is then 10 s old.
@@ -19,7 +20,7 @@ const STOPPED_AFTER: Duration = Duration::from_secs(7);
 const POLL: Duration = Duration::from_millis(100);
 
 /// Waits the few seconds that it takes for all that was saved before `time` to be sealed. It fails if
-/// sealing has stopped.
+/// sealing has stopped. For all that has been saved so far, use [`Client::snapshot_of_all`].
 pub async fn snapshot_after(client: &Client, time: SystemTime) -> Result<Snapshot, Error> {
     loop {
         let snapshot = client.snapshot().await?;
@@ -36,20 +37,26 @@ impl Client {
     pub async fn snapshot(&self) -> Result<Snapshot, Error> {
         self.learn_charter(TIMEOUT).await?;
         let recent = |shard| async move {
-            let (asked, newest) = (now(), self.newest_epoch(shard).await?);
-            self.stoppage(shard, newest, asked)
-                .map_or(Ok(newest), |outage| Err(Error::from(outage)))
+            let (newest, present) = tokio::try_join!(self.newest_epoch(shard), self.present())?;
+            let (newest, stoppage) = self.stoppage(shard, newest, present).await?;
+            stoppage.map_or(Ok(newest), |outage| Err(Error::from(outage)))
         };
-        let epochs = try_join_all(self.charter().shards().map(recent));
-        Ok(self.snapshot_at(epochs.await?.into_iter().min().unwrap_or_default()))
+        let epochs = try_join_all(self.charter().shards().map(recent)).await?;
+        Ok(self.snapshot_at(epochs.into_iter().min().unwrap_or_default()))
+    }
+
+    /// Waits the few seconds that it takes for every shard to seal all that was saved before the call.
+    pub async fn snapshot_of_all(&self) -> Result<Snapshot, Error> {
+        snapshot_after(self, self.present().await?.latest().date()).await
     }
 
     /// Waits until nothing more can be saved at a time before now, and returns the epoch that ends all of that.
     /// Its seals are then about to come.
     pub async fn await_close(&self) -> Result<Epoch, Error> {
-        let (now, timing) = (self.learn_time().await?, self.charter().timing());
-        let epoch = self.charter().epoch_of(now + timing.skew());
-        tokio::time::sleep((self.charter().end_of(epoch) + timing.close_after()).since(now)).await;
+        let (present, charter) = (self.present().await?, self.charter());
+        let epoch = charter.epoch_of(present.latest());
+        let closes_at = charter.end_of(epoch) + charter.timing().close_after();
+        tokio::time::sleep(closes_at.since(present.time())).await;
         Ok(epoch)
     }
 
@@ -81,7 +88,8 @@ impl Client {
     /// The newest epoch at which `shard` can serve a snapshot. Until it has a seal, that is the one before its first.
     pub async fn newest_epoch(&self, shard: ShardId) -> Result<Epoch, Error> {
         let origin = self.charter().first_epoch(shard) - 1;
-        if origin > Epoch(0) && self.link().learn_time().await? < self.charter().born_at(shard) {
+        let born_at = self.charter().born_at(shard);
+        if self.link().past() < born_at && self.present().await?.time() < born_at {
             return Ok(origin);
         }
         let ((), report) = tokio::join!(self.check_clock(shard), self.link().newest_report(shard));
@@ -95,17 +103,29 @@ impl Client {
         if newest >= wanted { Ok(newest) } else { Err(self.unsealed_since(shard, newest).into()) }
     }
 
-    /// Whether the seals had stopped, in a shard whose `newest` was this when it was `asked`, by
-    /// the steady clock.
-    pub(crate) fn stoppage(
+    /// Whether the seals of `shard` have stopped, given a `newest` that may have been found before the `present`.
+    /// It also returns the newest that it has found.
+    pub(crate) async fn stoppage(
+        &self,
+        shard: ShardId,
+        mut newest: Epoch,
+        present: Present,
+    ) -> Result<(Epoch, Option<Outage>), Error> {
+        if self.stoppage_at(shard, newest, present.time()).is_some() {
+            newest = self.newest_epoch(shard).await?;
+        }
+        Ok((newest, self.stoppage_at(shard, newest, present.time())))
+    }
+
+    /// Whether the seals had stopped, in a shard whose `newest` was this at that `time`.
+    pub(crate) fn stoppage_at(
         &self,
         shard: ShardId,
         newest: Epoch,
-        asked: Timestamp,
+        time: Timestamp,
     ) -> Option<Outage> {
         let next_is_due = self.charter().end_of(newest + 1) + self.charter().timing().close_after();
-        let asked = self.link().clock.offset().to_theirs(asked);
-        (asked > next_is_due + STOPPED_AFTER).then(|| self.unsealed_since(shard, newest))
+        (time > next_is_due + STOPPED_AFTER).then(|| self.unsealed_since(shard, newest))
     }
 
     fn unsealed_since(&self, shard: ShardId, newest: Epoch) -> Outage {
@@ -114,26 +134,32 @@ impl Client {
 
     /// Whether a shard whose newest seal is `newest` may have pruned `epoch`. Within the retention
     /// period, a liar and a replica that has just refilled could both deny having it.
-    pub(crate) fn has_expired(&self, epoch: Epoch, newest: Epoch) -> bool {
+    pub(crate) fn may_have_pruned(&self, epoch: Epoch, newest: Epoch) -> bool {
         epoch <= self.charter().expired_through(newest)
+    }
+
+    /// Whether it has, on the word of a quorum.
+    pub(crate) async fn has_expired(&self, shard: ShardId, epoch: Epoch, newest: Epoch) -> bool {
+        self.may_have_pruned(epoch, newest) && self.link().has_pruned(shard, epoch).await
     }
 
     /// Whether a transaction's `goal` may be out of reach for want of a seal, or because of its age.
     pub(crate) fn may_seals_explain(&self, header: &Header, goal: Goal) -> bool {
         let epoch_of = |time| self.charter().epoch_of(time);
-        goal == Goal::Receipts || self.has_expired(epoch_of(header.ts()), epoch_of(self.now()))
+        goal == Goal::Receipts || self.may_have_pruned(epoch_of(header.ts()), epoch_of(self.now()))
     }
 
     /// Why a transaction was not taken to its `goal`, if the seals of its shards show that.
     pub(crate) async fn explain_by_seals(&self, header: &Header, goal: Goal) -> Option<Error> {
         let epoch = self.charter().epoch_of(header.ts());
-        let present = self.charter().epoch_of(self.now());
         let explain = |shard| async move {
             let newest = self.newest_epoch(shard).await.ok()?;
-            if self.has_expired(epoch, newest) {
+            if self.has_expired(shard, epoch, newest).await {
                 return Some(Error::Expired(Expiry::Transaction));
             }
-            let is_awaited = goal == Goal::Receipts && newest < epoch && epoch <= present;
+            let is_awaited = goal == Goal::Receipts
+                && newest < epoch
+                && epoch <= self.charter().epoch_of(self.present().await.ok()?.time());
             is_awaited.then(|| self.unsealed_since(shard, newest).into())
         };
         join_all(header.shards().map(explain)).await.into_iter().flatten().next()

@@ -1,7 +1,7 @@
 //! Reading the whole database as it was at one seal.
 
 use futures::future::try_join_all;
-use ledgerline_protocol::{Entry, Epoch, Key, KeyRange, ShardId, Timestamp, Value};
+use ledgerline_protocol::{Charter, Entry, Epoch, Key, KeyRange, ShardId, Timestamp, Value};
 
 use super::client::Client;
 use crate::error::Error;
@@ -52,14 +52,19 @@ impl Snapshot {
     }
 
     pub async fn entry(&self, key: impl Into<Key>) -> Result<Entry, Error> {
-        self.client.link().read_entry(key.into(), &self.reading()).await
+        let (key, link) = (&key.into(), self.client.link());
+        link.judged(|| async { link.read_entry(key.clone(), &self.reading()).await }).await
     }
 
     async fn entry_of_kind(&self, key: Key, counter: bool) -> Result<Entry, Error> {
-        let reading = self.reading();
-        self.client.link().learn_charter_by(reading.deadline).await?;
-        self.client.link().require_kind(&key, counter)?;
-        self.client.link().read_entry(key, &reading).await
+        let (key, link) = (&key, self.client.link());
+        let read = || async {
+            let reading = self.reading();
+            link.learn_charter_by(reading.deadline).await?;
+            link.require_kind(key, counter)?;
+            link.read_entry(key.clone(), &reading).await
+        };
+        link.judged(read).await
     }
 
     /// The first `limit` records in `range`, in the order of their keys.
@@ -75,7 +80,9 @@ impl Snapshot {
 
     /// See [`Transaction::read_range`](crate::Transaction::read_range).
     pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
-        Ok(self.client.link().fetch_range(range, limit, &self.reading()).await?.0)
+        let link = self.client.link();
+        let read = || async { link.fetch_range(range.clone(), limit, &self.reading()).await };
+        Ok(link.judged(read).await?.0)
     }
 
     /// The first `limit` records of a listing. Pages of one snapshot miss and repeat nothing.
@@ -86,6 +93,15 @@ impl Snapshot {
             listing.merge(charter, limit, kept.take(self.epoch, listing), scan).await?;
         leftovers.into_iter().for_each(|it| kept.keep(self.epoch, it));
         Ok(page)
+    }
+
+    /// The version of the charter that has all of this snapshot's shards, for a caller that needs those of `prefix`.
+    pub(super) async fn placing_of(&self, prefix: &str) -> Result<&Charter, Error> {
+        let link = self.client.link();
+        link.learn_charter_by(self.reading().deadline).await?;
+        let witness =
+            || async { Ok(link.charter().placing_in(self.epoch).scope(prefix)?.shards[0]) };
+        link.placing_in(self.epoch, link.judged(witness).await?).await
     }
 
     fn reading(&self) -> Reading {

@@ -117,7 +117,7 @@ impl Client {
             samples.entry(replica.shard).or_default().push(sample);
         }
         // The first shard that has answered well enough sets the clock.
-        samples.values().any(|samples| self.link().correct_clock(samples));
+        samples.values().any(|samples| self.link().correct_clock(samples).is_some());
         let then = self.link().clock.offset().to_theirs(asked);
         let mut verifier = Verifier::new(self.charter().clone(), rand::random());
         let mut evidence = convict(healths.values(), then, &mut verifier);
@@ -132,7 +132,7 @@ impl Client {
             let sealed =
                 vouched_epoch(&replicas).map(|it| it.max(self.charter().first_epoch(shard) - 1));
             let seal_lag = sealed.map(|epoch| then.since(self.charter().end_of(epoch)));
-            let stoppage = sealed.and_then(|epoch| self.stoppage(shard, epoch, asked));
+            let stoppage = sealed.and_then(|epoch| self.stoppage_at(shard, epoch, then));
             let stoppage = closed_ahead(self.charter(), shard, &replicas).or(stoppage);
             let mut stranded = vouched_stranded(&replicas);
             stranded.retain(|it| it.header.check(self.charter()).is_ok());

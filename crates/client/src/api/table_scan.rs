@@ -97,10 +97,10 @@ impl Client {
     /// Waits for a snapshot in which these prefixes have all that was saved before the call, to [list](Snapshot::table)
     /// them as of one moment. It needs only their shards.
     pub async fn snapshot_of_tables(&self, prefixes: &[&str]) -> Result<Snapshot, Error> {
+        let present = self.present().await?;
         self.require_listings().await?;
-        let present = self.charter().epoch_of(self.learn_time().await?);
         for prefix in prefixes {
-            self.charter().sight(self.member(), prefix, present)?;
+            self.charter().sight(self.member(), prefix, self.charter().epoch_of(present.time()))?;
         }
         self.snapshot_of_now(|charter| {
             let scopes = prefixes.iter().map(|it| Ok(charter.scope(it)?.shards));
@@ -128,7 +128,8 @@ impl Client {
 
     async fn require_listings(&self) -> Result<(), Error> {
         self.learn_charter(TIMEOUT).await?;
-        match self.charter().level_at(self.now()) >= Level::THIRD {
+        let has_them = |time| self.charter().level_at(time) >= Level::THIRD;
+        match has_them(self.link().past()) || has_them(self.present().await?.time()) {
             true => Ok(()),
             false => Err(Outage::NoListings.into()),
         }
@@ -140,8 +141,7 @@ impl Snapshot {
     pub async fn table(&self, prefix: &str) -> Result<TableScan, Error> {
         let (client, seal) = (self.client(), self.epoch());
         client.require_listings().await?;
-        let witness = client.charter().placing_in(seal).scope(prefix)?.shards[0];
-        let scope = client.link().placing_in(seal, witness).await?.scope(prefix)?;
+        let scope = self.placing_of(prefix).await?.scope(prefix)?;
         client.charter().sight(client.member(), prefix, seal)?;
         let source = Source { client: client.clone(), prefix: scope.prefix.into(), seal };
         Ok(TableScan::new(source, scope.shards.iter().map(|shard| (*shard, None)).collect()))

@@ -57,7 +57,7 @@ impl Transaction {
     /// Reads a record.
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
         let key = key.into();
-        self.client.link().require_kind(&key, false)?;
+        self.view.require_kind(&key, false)?;
         let _turn = self.turn_to_read(Footprint::of_read(&key)).await?;
         match self.written(&key) {
             Some(Write::Put(value)) => return Ok(Some(value)),
@@ -96,7 +96,7 @@ impl Transaction {
         fields: &str,
     ) -> Result<bool, Error> {
         let key = key.into();
-        self.client.link().require_kind(&key, false)?;
+        self.view.require_kind(&key, false)?;
         let _turn = self.turn_to_read(Footprint::of_read(&key)).await?;
         let entry = Entry::Record { stamp, value: fields.into() };
         Ok(!self.has_written(&key) && self.view.presume(key, entry))
@@ -117,7 +117,7 @@ impl Transaction {
     /// second away, and is then run again on what the counter held.
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
         let key = key.into();
-        self.client.link().require_kind(&key, true)?;
+        self.view.require_kind(&key, true)?;
         let _turn = self.turn_to_read(Footprint::of_read(&key)).await?;
         let (written, committed) = (self.written(&key), total_of(&self.view.entry(key).await?));
         Ok(match written {
@@ -160,7 +160,9 @@ impl Transaction {
     pub async fn list(&self, listing: &Listing, limit: usize) -> Result<Vec<Listed>, Error> {
         let charter = self.client().link().placing();
         self.view.rw_set().listed_across.insert(charter.shards().len());
-        Ok(listing.merge(charter, limit, None, |range, rows| self.scan(range, rows)).await?.0)
+        let merged =
+            listing.merge(charter, limit, None, |range, rows| self.scan(range, rows)).await;
+        Ok(merged.inspect_err(|error| self.view.note_denial(error))?.0)
     }
 
     /// Writes a record, whatever the key holds.

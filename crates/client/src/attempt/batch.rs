@@ -9,7 +9,7 @@ use ledgerline_protocol::{Charter, Key, Submission, Write, limits};
 use tokio::sync::watch;
 
 use super::read_cache::table_of;
-use super::read_write_set::ReadWriteSet;
+use super::read_write_set::{ReadWriteSet, Weight};
 use crate::control::{Deadlines, Setback};
 use crate::error::{Error, Outage};
 use crate::link::Commit;
@@ -22,6 +22,9 @@ pub(crate) struct Batch {
     pub rw_set: Arc<ReadWriteSet>,
     pub calls: usize,
     pub progress: Progress,
+    /// The version of the charter whose rules each of its calls keeps. Voters see only each key's last write, so it
+    /// may be stamped under no other.
+    pub version: u32,
     /// Its `rw_set` once no more can join, for its seats.
     closed: Arc<OnceLock<Arc<ReadWriteSet>>>,
     /// The most calls that each of its calls is willing to be one of.
@@ -35,7 +38,16 @@ impl Batch {
     pub fn new() -> Batch {
         let progress = Progress(watch::Sender::new(Stage::Open));
         let (rw_set, closed) = Default::default();
-        Batch { rw_set, calls: 0, progress, closed, room: MOST_CALLS, keys: 0, bytes: 0 }
+        Batch {
+            rw_set,
+            calls: 0,
+            progress,
+            version: 0,
+            closed,
+            room: MOST_CALLS,
+            keys: 0,
+            bytes: 0,
+        }
     }
 
     /// All that its calls have done, which is now to be sent.
@@ -75,9 +87,10 @@ impl Batch {
         charter.uses_now() && call.writes.keys().any(is_timed)
     }
 
-    /// Adds a call that has run on top of it, and would by itself send `bytes`. Returns no seat if
-    /// the two cannot be one transaction.
-    pub fn take(&mut self, call: &ReadWriteSet, bytes: usize, room: usize) -> Option<Seat> {
+    /// Adds a call that has run on top of it, and has this `weight`. Returns no seat if the two cannot be one
+    /// transaction.
+    pub fn take(&mut self, call: &ReadWriteSet, weight: Weight, room: usize) -> Option<Seat> {
+        let Weight { bytes, version } = weight;
         let only_read = call.seen.keys().filter(|key| !call.writes.contains_key(*key));
         let is_new = |key: &&Key| {
             !self.rw_set.seen.contains_key(*key) && !self.rw_set.writes.contains_key(*key)
@@ -86,6 +99,7 @@ impl Batch {
         let new_scans = call.scans.iter().filter(|scan| !self.rw_set.scans.contains(scan));
         let new_scans: Vec<_> = new_scans.cloned().collect();
         let fits = self.has_room(room)
+            && (self.calls == 0 || self.version == version)
             && keys <= limits::PART_KEYS
             && self.bytes + bytes <= limits::PART_BYTES
             && self.rw_set.scans.len() + new_scans.len() <= limits::PART_SCANS;
@@ -96,7 +110,7 @@ impl Batch {
         {
             return None;
         }
-        (self.keys, self.bytes) = (keys, self.bytes + bytes);
+        (self.keys, self.bytes, self.version) = (keys, self.bytes + bytes, version);
         (self.calls, self.room) = (self.calls + 1, self.room.min(room));
         let all = Arc::make_mut(&mut self.rw_set);
         all.audience.join(&call.audience, &call.writes, self.calls == 1);
@@ -239,7 +253,7 @@ mod tests {
             call.write("put".into(), Write::Put("".into()));
             call.write("added".into(), Write::Add(limits::AMOUNT));
         });
-        let _seat = batch.take(&first, 0, MOST_CALLS).unwrap();
+        let _seat = batch.take(&first, Weight::default(), MOST_CALLS).unwrap();
         for misfit in [
             call(|call| _ = call.see("read".into(), Entry::Absent)),
             call(|call| _ = call.see("put".into(), record())),
@@ -247,15 +261,26 @@ mod tests {
             call(|call| _ = call.assume_absent(&"put".into())),
             call(|call| call.write("added".into(), Write::Add(1))),
         ] {
-            assert!(batch.take(&misfit, 0, MOST_CALLS).is_none());
+            assert!(batch.take(&misfit, Weight::default(), MOST_CALLS).is_none());
         }
-        assert!(batch.take(&call(|call| _ = call.see("read".into(), record())), 0, 2).is_some());
+        assert!(
+            batch
+                .take(&call(|call| _ = call.see("read".into(), record())), Weight::default(), 2)
+                .is_some()
+        );
+    }
+
+    #[test]
+    fn its_calls_keep_the_rules_of_one_version_of_the_charter() {
+        let (mut batch, call) = (Batch::new(), ReadWriteSet::default());
+        let seats = [2, 3, 1, 2].map(|version| batch.take(&call, Weight { bytes: 0, version }, 9));
+        assert_eq!(seats.each_ref().map(Option::is_some), [true, false, false, true]);
     }
 
     #[test]
     fn it_is_no_larger_than_its_most_wary_call_allows() {
         let (mut batch, call) = (Batch::new(), ReadWriteSet::default());
-        let seats = [3, 1, 9, 9, 9].map(|room| batch.take(&call, 0, room));
+        let seats = [3, 1, 9, 9, 9].map(|room| batch.take(&call, Weight::default(), room));
         assert_eq!(seats.each_ref().map(Option::is_some), [true, false, true, true, false]);
     }
 }

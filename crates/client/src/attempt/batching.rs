@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use super::batch::{Batch, Gathering};
 use super::member::Member;
 use super::options::Options;
-use super::read_write_set::ReadWriteSet;
+use super::read_write_set::{ReadWriteSet, Weight};
 use super::run::Run;
 use super::tickets::Ticket;
 use crate::control::{Setback, Source};
@@ -32,14 +32,14 @@ impl Run<'_> {
     /// Fails an attempt that has company, if it would be denied. Its reads then join the batch as those of any call
     /// that fails do, where its writes would have had the batch cut in two.
     pub(super) async fn screen(&mut self, call: &mut ReadWriteSet) -> Result<(), Setback> {
-        let weighed = self.weigh(call).inspect(|bytes| call.bytes = Some(*bytes));
+        let weighed = self.weigh(call).inspect(|weight| call.weight = Some(*weight));
         let denial = match weighed {
             Err(Error::Denied(violation)) => Some(violation),
             Ok(_) if self.overdraws(call).await? => Some(Violation::CreditLimit),
             _ => None,
         };
         // What it read for the rules may suit another charter.
-        if self.link.governing_version() == self.began_under {
+        if self.link.governing_version() == self.basis.governing {
             call.failed_write = denial.map(|it| Error::from(it).named(self.link.charter()));
         }
         Ok(())
@@ -102,14 +102,14 @@ impl Run<'_> {
             return Some(Err(Setback::sibling()));
         }
         // One that breaks a rule goes by itself. In a batch, two such could even mend each other.
-        let bytes = call.bytes.or_else(|| self.weigh(call).ok());
-        self.room = if bytes.is_some() { self.room } else { 1 };
+        let weight = call.weight.or_else(|| self.weigh(call).ok());
+        self.room = if weight.is_some() { self.room } else { 1 };
         let (ticket, opened) = (self.tickets.first_mut()?, self.retry.deadlines.in_batch());
         let open = ticket.take_gathering();
         let opens = open.is_none();
         let mut gathering =
             open.unwrap_or(Gathering { batch: Batch::new(), deadlines: opened, overtaken: 0 });
-        let seat = bytes.and_then(|bytes| gathering.batch.take(call, bytes, self.room));
+        let seat = weight.and_then(|weight| gathering.batch.take(call, weight, self.room));
         let Some(seat) = seat else {
             if opens {
                 return None;
@@ -131,14 +131,15 @@ impl Run<'_> {
         Some(outcome.map_err(|setback| self.own_share_of(setback, call)))
     }
 
-    /// The bytes that `call` would send by itself, if it keeps the rules.
-    fn weigh(&self, call: &ReadWriteSet) -> Result<usize, Error> {
+    /// Fails unless `call` keeps the rules.
+    fn weigh(&self, call: &ReadWriteSet) -> Result<Weight, Error> {
         let mut draft = call.as_it_ran(self.link.now());
         self.member.debits(&draft).into_iter().for_each(|it| it.assume_cover(&mut draft));
         let submission = self.link.build(&draft, self.link.now())?;
         let checked = submission.check(self.link.charter());
         checked.map_err(|it| self.link.denial_of(&draft, submission.header.ts(), it))?;
-        Ok(submission.parts.iter().map(|(_, part)| part.bytes()).sum())
+        let bytes = submission.parts.iter().map(|(_, part)| part.bytes()).sum();
+        Ok(Weight { bytes, version: submission.header.charter() })
     }
 
     /// What the batch's setback means for one of its calls.
@@ -209,7 +210,7 @@ async fn send_ahead(
 async fn send(member: Arc<Member>, mut ticket: Ticket) -> Ticket {
     let open = ticket.take_gathering().filter(|open| open.batch.progress.is_open());
     let Some(Gathering { batch, deadlines, overtaken }) = open else { return ticket };
-    let mut run = Run::new(&member, &Options::default(), Some(batch.progress.clone()));
+    let mut run = Run::new(&member, &Options::default(), Some(&batch));
     (run.retry.deadlines, run.retry.overtaken, run.tickets) = (deadlines, overtaken, vec![ticket]);
     let outcome = run.save_alone(batch.close()).await;
     let mut ticket = run.tickets.pop().expect("it keeps its turn until it has the outcome");

@@ -117,6 +117,10 @@ impl Member {
                 },
                 (result, failed_write) => match Box::pin(run.fail(&rw_set)).await {
                     Ok(()) => {
+                        let is_denied = failed_write.as_ref().is_some_and(Error::may_be_amended);
+                        if (is_denied || rw_set.was_denied) && Box::pin(run.misjudged()).await? {
+                            continue;
+                        }
                         unconfirmed.confirm();
                         failed_write.iter().for_each(|error| story.fail(&run, error, &rw_set));
                         let error = failed_write.map(E::from).or(result.err());
@@ -125,6 +129,9 @@ impl Member {
                     Err(setback) => setback,
                 },
             };
+            if setback.is_own_denial() && Box::pin(run.misjudged()).await? {
+                continue;
+            }
             Box::pin(story.recover(&mut run, setback, &rw_set)).await?;
         }
     }
@@ -157,6 +164,12 @@ impl Run<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the latest attempt, which this client has denied, went by a charter that is not the one in force.
+    async fn misjudged(&mut self) -> Result<bool, Error> {
+        self.tickets.clear();
+        Ok(!self.link.confirms(self.basis, self.retry.deadlines.outcome).await?)
     }
 
     async fn save(&mut self, rw_set: &ReadWriteSet) -> Result<Effect, Setback> {

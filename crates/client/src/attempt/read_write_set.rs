@@ -52,16 +52,25 @@ pub(crate) struct ReadWriteSet {
     pub unwritable: Option<(Key, Violation)>,
     /// Why a read failed. The closure may have wrapped that error in one of its own.
     pub failed_read: Option<Error>,
+    /// Whether any read has met a denial that [an amendment could end](Error::may_be_amended).
+    pub was_denied: bool,
     pub pieces: Pieces,
     /// See [`Transaction::get_aside`](crate::Transaction::get_aside).
     pub aside: BTreeMap<Key, Option<Value>>,
     /// The accounts that were looked at for overdrafts, and what they held if that could be read. Nothing checks it.
     pub balances: BTreeMap<Key, Option<Entry>>,
-    /// What it would send by itself, if it has been found to keep the rules.
-    pub bytes: Option<usize>,
+    /// It is there once it has been found to keep the rules.
+    pub weight: Option<Weight>,
     pub audience: Audience,
     /// See [`Transaction::respell_request`](crate::Transaction::respell_request).
     pub spellings: Vec<Vec<u8>>,
+}
+
+/// What a call would send by itself, and the version of the charter whose rules that keeps.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Weight {
+    pub bytes: usize,
+    pub version: u32,
 }
 
 impl ReadWriteSet {

@@ -19,7 +19,7 @@ use super::turns::Turns;
 use super::view::{Aside, Recall, View};
 use crate::control::{Demand, Retry, Setback, Trip};
 use crate::error::{Error, Outage};
-use crate::link::{Call, Commit, Link, Reading};
+use crate::link::{Basis, Call, Commit, Link, Reading};
 use crate::time::now;
 
 /// What the attempts at one transaction have in common.
@@ -37,8 +37,8 @@ pub(super) struct Run<'a> {
     pub idempotency: Option<Arc<Idempotency>>,
     /// The newest tag that had been sent when the latest attempt began.
     pub began_after: Tag,
-    /// The version of the charter that governed then.
-    pub began_under: u32,
+    /// The versions of the charter that it then went by.
+    pub basis: Basis,
     pub taken: BTreeMap<Key, Entry>,
     /// Since a conflict, it is first among this client's transactions that update these keys.
     pub tickets: Vec<Ticket>,
@@ -48,8 +48,8 @@ pub(super) struct Run<'a> {
     pub room: usize,
     /// If it has prepared for its turn in a batch: the keys that it found absent, which no cache holds.
     pub found_absent: Option<BTreeSet<Key>>,
-    /// If it is not a call, but a batch of them.
-    sends: Option<Progress>,
+    /// If it is not a call, but a batch of them: its progress, and its [version](Batch::version).
+    sends: Option<(Progress, u32)>,
 }
 
 impl Drop for Run<'_> {
@@ -67,7 +67,7 @@ fn bytes_to_send(draft: &Draft) -> usize {
 
 impl<'a> Run<'a> {
     /// For one call, unless it `sends` a batch.
-    pub fn new(member: &'a Arc<Member>, options: &Options, sends: Option<Progress>) -> Run<'a> {
+    pub fn new(member: &'a Arc<Member>, options: &Options, sends: Option<&Batch>) -> Run<'a> {
         let link = &member.link;
         Run {
             member,
@@ -82,14 +82,14 @@ impl<'a> Run<'a> {
             checks: Checks::default(),
             idempotency: Idempotency::of(options, link.name()).map(Arc::new),
             began_after: Tag::MAX,
-            began_under: link.governing_version(),
+            basis: link.basis(),
             taken: BTreeMap::new(),
             tickets: Vec::new(),
             losses: Losses::default(),
             batch_on: options.batch_on.clone(),
             room: if options.batch_on.is_some() { MOST_CALLS } else { 1 },
             found_absent: None,
-            sends,
+            sends: sends.map(|batch| (batch.progress.clone(), batch.version)),
         }
     }
 
@@ -158,7 +158,7 @@ impl<'a> Run<'a> {
     pub fn begin(&mut self) -> Arc<View> {
         self.retry.begin(now());
         self.began_after = self.call.driver.last_tag();
-        self.began_under = self.link.governing_version();
+        self.basis = self.link.basis();
         let (reading, recall) = (self.reading(), self.recall());
         let known = self.checks.take_known().into_iter().chain(self.known()).collect();
         let has_lost = self.retry.breadth == Breadth::Wide;
@@ -278,12 +278,15 @@ impl<'a> Run<'a> {
         });
         let (link, checks, writes_nothing) =
             (self.link.clone(), self.checks_rules, draft.writes.is_empty());
-        let (batch, began_under) = (self.sends.clone(), self.began_under);
+        let (batch, began_under) = (self.sends.clone(), self.basis.governing);
         let entropy = rand::random();
         let cargo = link.cargo(&draft, entropy, &demand, self.retry.met_outage);
         let build = move |session: &Session, now| {
             let built = link.assemble(&draft, aim.timestamp(session, now), entropy)?;
             let (checked, submission) = (checks.then(|| built.check()), built.into_submission());
+            if batch.as_ref().is_some_and(|(_, version)| *version != submission.header.charter()) {
+                return Err(Error::Conflict);
+            }
             if let Some(checked) = checked {
                 // What it read for the rules, and the rounds of its debits, may suit another charter.
                 let versions = [submission.header.charter(), link.governing_version()];
@@ -294,7 +297,7 @@ impl<'a> Run<'a> {
             } else {
                 submission.check_sendable()?;
             }
-            let is_given_up = batch.is_some_and(|batch| !batch.commit_to(&submission));
+            let is_given_up = batch.is_some_and(|(batch, _)| !batch.commit_to(&submission));
             if is_given_up { Err(Error::Conflict) } else { Ok(submission) }
         };
         match self.link.send(&self.call, demand, cargo, build).await {

@@ -218,6 +218,20 @@ impl View {
     }
 
     fn note<T>(&self, read: Result<T, Error>) -> Result<T, Error> {
-        read.inspect_err(|error| self.rw_set().failed_read = Some(error.clone()))
+        read.inspect_err(|error| {
+            self.note_denial(error);
+            self.rw_set().failed_read = Some(error.clone());
+        })
+    }
+
+    /// The closure may wrap the `error` of a read in one of its own.
+    pub fn note_denial(&self, error: &Error) {
+        self.rw_set().was_denied |= error.may_be_amended();
+    }
+
+    /// Comes before a read that the caller has asked for.
+    pub fn require_kind(&self, key: &Key, counter: bool) -> Result<(), Error> {
+        let fits = self.member.link.require_kind(key, counter);
+        fits.inspect_err(|error| self.note_denial(error))
     }
 }

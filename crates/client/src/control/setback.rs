@@ -45,6 +45,11 @@ impl Setback {
         matches!(self.source, Source::Batch { .. })
     }
 
+    /// Whether it is a denial that no voter gave, and so rests on this client's charter.
+    pub fn is_own_denial(&self) -> bool {
+        self.source == Source::Other && self.error.may_be_amended()
+    }
+
     /// Whether the replicas have said that another transaction got there first.
     pub fn is_race(&self) -> bool {
         matches!(self.reason, Some(Reason::StaleRead | Reason::Overtaken))

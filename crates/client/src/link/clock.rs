@@ -4,7 +4,7 @@
 //! Deadlines stay on [the steady clock](now), which neither a correction nor a step of the machine's
 //! clock moves.
 
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, Shared};
@@ -29,6 +29,8 @@ pub(crate) struct Clock {
     /// How far the machine's clock had [stepped] when replicas last told the time.
     stepped_when_told: AtomicI64,
     told_at: Mutex<Timestamp>,
+    /// What they then said.
+    told: AtomicU64,
     pub(super) check: Mutex<Option<Check>>,
 }
 
@@ -48,12 +50,21 @@ pub(super) struct Check {
 pub(crate) struct Sample {
     least: ClockOffset,
     most: ClockOffset,
+    told: Timestamp,
 }
 
 impl Sample {
     pub fn new(asked: Timestamp, told: Timestamp, heard: Timestamp) -> Sample {
-        Sample { least: ClockOffset::between(asked, told), most: ClockOffset::between(heard, told) }
+        let (least, most) = (ClockOffset::between(asked, told), ClockOffset::between(heard, told));
+        Sample { least, most, told }
     }
+}
+
+/// The middle one or two of four or more readings. A liar cannot move either outside the honest ones.
+fn middle<T: Ord + Copy>(samples: &[Sample], reading: fn(&Sample) -> T) -> Option<[T; 2]> {
+    let mut all = Vec::from_iter(samples.iter().map(reading));
+    all.sort_unstable();
+    (all.len() >= OVERLAP).then(|| [all[(all.len() - 1) / 2], all[all.len() / 2]])
 }
 
 /// Whether `samples` took so long to come that a clock which is well off could fit them.
@@ -79,13 +90,8 @@ pub(super) fn stepped() -> ClockOffset {
 /// of each other, as they are beside one fault. A correction that fits the bounds stands, and
 /// otherwise a clock that fits them gets none.
 fn estimate(samples: &[Sample], current: ClockOffset, skew: Duration) -> Option<ClockOffset> {
-    let middle = |bound: fn(&Sample) -> ClockOffset| {
-        let mut bounds: Vec<_> = samples.iter().map(bound).collect();
-        bounds.sort_unstable();
-        (bounds.len() >= OVERLAP)
-            .then(|| [bounds[(bounds.len() - 1) / 2], bounds[bounds.len() / 2]])
-    };
-    let ([_, least], [lower_most, most]) = (middle(|it| it.least)?, middle(|it| it.most)?);
+    let [_, least] = middle(samples, |it| it.least)?;
+    let [lower_most, most] = middle(samples, |it| it.most)?;
     if least > lower_most && apart(least, lower_most) > skew {
         return None;
     }
@@ -98,6 +104,16 @@ fn estimate(samples: &[Sample], current: ClockOffset, skew: Duration) -> Option<
 impl Clock {
     pub fn offset(&self) -> ClockOffset {
         ClockOffset(self.offset.load(Ordering::Relaxed))
+    }
+
+    /// The time that replicas last told. It has come, whatever the machine's clocks have done since.
+    pub fn told(&self) -> Timestamp {
+        Timestamp(self.told.load(Ordering::Relaxed))
+    }
+
+    /// The replicas' time, unless the steady clock has stood still or leapt since they told it.
+    pub fn estimate(&self) -> Timestamp {
+        self.offset().to_theirs(now()).max(self.told())
     }
 
     pub fn shown(&self) -> ClockOffset {
@@ -113,9 +129,11 @@ impl Clock {
         ClockOffset(self.stepped_when_told.load(Ordering::Acquire))
     }
 
-    /// Says whether the `samples`, which are of one shard, were enough.
-    pub fn correct(&self, samples: &[Sample], skew: Duration) -> bool {
-        let Some(offset) = estimate(samples, self.offset(), skew) else { return false };
+    /// Returns the time that the `samples` tell, if they are enough. They are of one shard.
+    pub fn correct(&self, samples: &[Sample], skew: Duration) -> Option<Timestamp> {
+        let offset = estimate(samples, self.offset(), skew)?;
+        let [told, _] = middle(samples, |it| it.told)?;
+        self.told.store(told.0, Ordering::Relaxed);
         self.offset.store(offset.0, Ordering::Relaxed);
         *self.told_at.lock() = now();
         let stepped = stepped();
@@ -125,7 +143,7 @@ impl Clock {
         if shown.size() > skew && before.size() <= skew {
             tracing::warn!("this machine's clock is {shown} the replicas'; correcting for that");
         }
-        true
+        Some(told)
     }
 }
 

@@ -255,7 +255,8 @@ impl Driver {
 
     fn keep_to_charter(&mut self) -> io::Result<()> {
         self.session.follow(self.chain.newest());
-        let (chain, now) = (self.session.charter(), self.clock.offset().to_theirs(now()));
+        let chain = self.session.charter();
+        let now = self.clock.estimate().max(chain.proven_time());
         let governed =
             self.endpoint.get_mut().govern(chain, now, chain.shared_at(now), &mut self.events);
         governed.map_err(io::Error::other)
@@ -388,7 +389,7 @@ impl Driver {
             true => Err(Outage::Overloaded.into()),
             false => self
                 .chain
-                .require_level(|| self.clock.offset().to_theirs(now()))
+                .require_level(|| self.clock.estimate())
                 .and_then(|()| start(&mut self.session, now())),
         };
         match started {
@@ -474,22 +475,22 @@ impl Driver {
         self.give_back(permit, None, now());
     }
 
-    /// Why replicas turn us away, if so many have given one reason that the rest are no quorum: in `shard`, or else in
-    /// any. Fewer may only be behind.
-    pub fn rejection(&self, shard: Option<ShardId>) -> Option<Rejection> {
+    /// Why replicas turn us away, if at `least` so many have given one reason: in `shard`, or else in any.
+    pub fn rejection(&self, shard: Option<ShardId>, least: usize) -> Option<Rejection> {
         let blocks = |(replica, why): &(&ReplicaId, &Rejection)| {
             let agree = |other: &ReplicaId| self.rejections.get(other) == Some(why);
             shard.is_none_or(|shard| shard == replica.shard)
-                && replica.shard.replicas().filter(agree).count() >= BLOCKING
+                && replica.shard.replicas().filter(agree).count() >= least
         };
         self.rejections.iter().find(blocks).map(|(_, why)| *why)
     }
 
-    /// Puts a silence down to a rejection, if there is one in the shard that was `asked`.
+    /// Puts a silence down to a rejection, if that leaves no quorum in the shard that was `asked`. Fewer replicas may
+    /// only be behind.
     fn explain(&self, error: Error, asked: Option<ShardId>) -> Error {
         let rejection = match error {
-            Error::Unavailable(Outage::NoQuorum(shard)) => self.rejection(Some(shard)),
-            Error::Unavailable(Outage::TimedOut) => self.rejection(asked),
+            Error::Unavailable(Outage::NoQuorum(shard)) => self.rejection(Some(shard), BLOCKING),
+            Error::Unavailable(Outage::TimedOut) => self.rejection(asked, BLOCKING),
             _ => None,
         };
         rejection.map_or(error, |why| Outage::Rejected(why).into())

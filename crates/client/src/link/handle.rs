@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use ledgerline_commit::{Done, Session};
+use ledgerline_protocol::quorum::BLOCKING;
 use ledgerline_protocol::{Health, ReplicaId, SecretKey, ShardId, Tag, Timestamp};
 use tokio::sync::{mpsc, oneshot};
 
@@ -100,7 +101,12 @@ impl Handle {
 
     /// Fails if replicas are turning this driver away, or if it has stopped.
     pub async fn check_welcome(&self) -> Result<(), Error> {
-        let rejection = self.query(|driver| driver.rejection(None)).await?;
+        self.check_welcome_of(BLOCKING).await
+    }
+
+    /// The same, if that takes so many `replicas` of one shard.
+    pub async fn check_welcome_of(&self, replicas: usize) -> Result<(), Error> {
+        let rejection = self.query(move |driver| driver.rejection(None, replicas)).await?;
         rejection.map_or(Ok(()), |why| Err(Outage::Rejected(why).into()))
     }
 

@@ -200,6 +200,13 @@ impl Link {
         Ok(Some(seal.report))
     }
 
+    /// Whether a quorum of `shard` says that it no longer keeps `epoch`. After an outage they prune later than the
+    /// charter's arithmetic says.
+    pub async fn has_pruned(&self, shard: ShardId, epoch: Epoch) -> bool {
+        let ask = move |session: &mut Session| session.has_pruned(shard, epoch, now() + TIMEOUT);
+        self.driver().ask(ask).await == Ok(Done::Quorum(true))
+    }
+
     /// The version that has every shard of a sealed `epoch`. A seal of the `witness` shows that we lack none.
     pub async fn placing_in(
         self: &Arc<Self>,

@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, FutureExt, Shared, TryFutureExt};
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use ledgerline_protocol::quorum::{OVERLAP, RESPONSIVE, VOUCH};
-use ledgerline_protocol::{Charter, ClockOffset, Health, ReplicaId, ShardId, Timestamp};
+use ledgerline_protocol::{
+    Charter, ClockOffset, Health, Levels, MemberId, ReplicaId, SecretKey, ShardId, Timestamp,
+};
 use tokio::time::timeout;
 
 use super::clock::{Check, Sample, apart, are_vague, stepped};
-use super::shared::Link;
+use super::shared::{Basis, Link};
 use crate::error::{Error, Outage};
 use crate::time::{TIMEOUT, in_time, now};
 
@@ -84,11 +86,13 @@ impl Link {
 
     /// The chain of charters, once four replicas of some shard say that theirs is no longer.
     pub async fn newest_charter(&self) -> Result<Arc<Charter>, Error> {
-        let versions = || (self.charter().version(), self.governing_version());
         let mut may_ask_again = true;
         loop {
-            let (known, governing) = versions();
+            let basis @ Basis { newest: known, .. } = self.basis();
             let surveys = self.survey_two_shards().await;
+            if surveys.is_err() {
+                self.check_level().and(self.driver().check_welcome().await)?;
+            }
             let surveys = self.check_level().and(surveys)?;
             // A link proves itself, so even one replica's claim is worth a short wait.
             if surveys.iter().any(|it| it.vouched > known) {
@@ -98,7 +102,7 @@ impl Link {
             }
             // Some of those who answered may have lost their seats. They must not even tell the time,
             // or they could put our clock back to when they had them.
-            if versions() != (known, governing) {
+            if self.basis() != basis {
                 continue;
             }
             let survey = surveys.iter().find(|it| it.conceded <= known).ok_or(Outage::TimedOut)?;
@@ -107,11 +111,21 @@ impl Link {
             if are_vague(&survey.samples) && std::mem::take(&mut may_ask_again) {
                 continue;
             }
-            if versions() == (known, governing) {
+            if self.basis() == basis {
                 self.currency.confirm();
                 return Ok(self.charter().clone());
             }
         }
+    }
+
+    /// The newest chain, for a `key` that may be only in a later version than `charter` has.
+    pub async fn fetch_chain(
+        levels: Levels,
+        charter: Arc<Charter>,
+        key: &SecretKey,
+    ) -> Result<Arc<Charter>, Error> {
+        // No question about the chain names a member.
+        Link::of(MemberId(0), levels, charter, key)?.newest_charter().await
     }
 
     /// Of the first two shards to answer, since an old file may name a whole quorum of retired keys.
@@ -140,17 +154,6 @@ impl Link {
         versions.sort_unstable_by(|a, b| b.cmp(a));
         let conceded = versions[versions.len() - OVERLAP];
         Ok(Survey { vouched: versions[VOUCH - 1], claimed: versions[0], conceded, samples })
-    }
-
-    /// The time by the replicas' clocks, once they have told it.
-    pub async fn learn_time(self: &Arc<Self>) -> Result<Timestamp, Error> {
-        self.learn_charter_by(now() + TIMEOUT).await?;
-        self.check_clock(ShardId(0)).await;
-        // The machine may have been suspended, and that check have got no answer.
-        if self.is_a_jump(self.clock.stepped_when_told(), stepped()) {
-            self.newest_charter().await?;
-        }
-        Ok(self.now())
     }
 
     fn is_a_jump(&self, from: ClockOffset, to: ClockOffset) -> bool {
@@ -213,7 +216,7 @@ impl Link {
         if self.currency.is_current() && survey.conceded <= self.charter().version() {
             self.currency.confirm();
         }
-        self.correct_clock(&survey.samples) && survey.samples.len() >= RESPONSIVE
+        self.correct_clock(&survey.samples).is_some() && survey.samples.len() >= RESPONSIVE
     }
 
     pub async fn timed_health(&self, replica: ReplicaId) -> Result<(Health, Sample), Error> {
@@ -223,8 +226,8 @@ impl Link {
         Ok((health, sample))
     }
 
-    /// Says whether the `samples`, which are of one shard, were enough.
-    pub fn correct_clock(&self, samples: &[Sample]) -> bool {
+    /// Returns the time that the `samples` tell, if they are enough. They are of one shard.
+    pub fn correct_clock(&self, samples: &[Sample]) -> Option<Timestamp> {
         self.clock.correct(samples, self.charter().timing().skew())
     }
 }

@@ -134,15 +134,14 @@ impl Member {
 
     /// The time by the replicas' clocks.
     pub async fn now(&self) -> Result<Timestamp, Error> {
-        self.client.learn_charter(self.timeout).await?;
-        self.client.learn_time().await
+        Ok(self.client.present_within(self.timeout).await?.time())
     }
 
     /// Waits until `shards` have sealed all that was saved before now, and returns an epoch that
     /// they have all sealed.
     pub async fn sealed(&self, shards: &[ShardId]) -> Result<Epoch, Error> {
         self.client.learn_charter(self.timeout).await?;
-        let wanted = self.client.await_close().await?;
+        let wanted = self.patiently(async || self.client.await_close().await).await?;
         let each = || shards.iter().map(|shard| self.client.expect_sealed(*shard, wanted));
         let epochs = self.patiently(async || try_join_all(each()).await).await?;
         Ok(epochs.into_iter().min().unwrap_or_default())

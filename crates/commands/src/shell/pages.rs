@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
-use ledgerline_client::{Epoch, Error, Expiry, Key, KeyRange, RangeRead, Value};
+use ledgerline_client::{Epoch, Error, Expiry, Key, KeyRange, RangeRead, Snapshot, Value};
 
 use super::member::Member;
 
@@ -101,13 +101,28 @@ impl<'a> Pages<'a> {
         let epoch = member.sealed(&member.shards_under(self.prefixes)?).await?;
         let snapshot = member.client.snapshot_at(epoch);
         for stem in stems(self.prefixes) {
-            let changes = async || snapshot.changes_after(stem, self.epoch, usize::MAX).await;
-            let changed = member.patiently(changes).await?.into_iter().flatten().map(|it| it.key);
-            let passed = Vec::from_iter(changed.filter(|key| self.has_passed(key)));
-            self.stale.extend(passed);
+            match self.note_changes(&snapshot, stem).await {
+                // What the member may no longer read may be nothing that it has passed.
+                Err(Error::Expired(Expiry::Grants)) => {
+                    let begun = self.prefixes.iter().take(self.done + 1);
+                    for prefix in begun.filter(|it| it.starts_with(stem)) {
+                        self.note_changes(&snapshot, prefix).await?;
+                    }
+                }
+                noted => noted?,
+            }
         }
         self.ahead.clear();
         self.epoch = epoch;
+        Ok(())
+    }
+
+    /// Notes which of the keys that it has passed under `prefix` are different in `snapshot`.
+    async fn note_changes(&mut self, snapshot: &Snapshot, prefix: &str) -> Result<(), Error> {
+        let changes = async || snapshot.changes_after(prefix, self.epoch, usize::MAX).await;
+        let changed = self.member.patiently(changes).await?.into_iter().flatten().map(|it| it.key);
+        let passed = Vec::from_iter(changed.filter(|key| self.has_passed(key)));
+        self.stale.extend(passed);
         Ok(())
     }
 

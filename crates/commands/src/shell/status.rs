@@ -37,6 +37,7 @@ pub struct Arguments {
 pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     let status = member.client.status(arguments.patience).await;
     member.client.check_level()?;
+    member.client.check_welcome().await?;
     let charter = member.charter();
     let mut accusations = Vec::new();
     for ReplicaStatus { replica, evidence, .. } in status.replicas() {

@@ -92,7 +92,8 @@ impl Delivery {
         if self.arrivals.get().is_some() {
             return Ok(());
         }
-        let (mut arrivals, now) = (BTreeMap::new(), micros(client.learn_time().await?.date()));
+        let present = client.present_within(options.timeout).await?;
+        let (mut arrivals, now) = (BTreeMap::new(), micros(present.time().date()));
         let parts = Vec::from_iter(self.parts.iter().copied().zip(now..));
         for some in parts.chunks(AT_ONCE) {
             let work = |transaction| async move { note_arrivals(&transaction, some).await };

@@ -167,7 +167,7 @@ impl Listed {
     /// later stages, so it is not missed if a newer snapshot takes over.
     async fn search(&self, client: &Client) -> Result<Option<ClaimId>, Error> {
         let since = SystemTime::UNIX_EPOCH + Duration::from_micros(self.since);
-        let saved_by = client.now().date().min(since + MIDNIGHT);
+        let saved_by = client.present().await?.latest().date().min(since + MIDNIGHT);
         let sealed = Renewed::new(snapshot_after(client, saved_by).await?);
         for stage in Stage::ALL {
             let after = Some(humantime::format_rfc3339_seconds(since - MIDNIGHT).to_string());

@@ -82,12 +82,11 @@ impl Run {
         options: Options,
         mut tell: impl FnMut(Step) -> bool,
     ) -> Result<Total, Error> {
-        client.learn_charter(options.timeout).await?;
+        let present = client.present_within(options.timeout).await?;
         if !is_insurer(client) {
             return Err(Error::Ledger(Violation::MayNotWrite.into()));
         }
-        let (task, began) = (self.task, client.learn_time().await?);
-        let cutoff = second((began + client.charter().timing().skew()).date(), 1);
+        let (task, began, cutoff) = (self.task, present.time(), second(present.latest().date(), 1));
         let settler = Arc::new(Settler::new(client, options, task));
         let mut listing = Listing { after: self.after, ..claims_at(client, task.stage()) };
         let (mut total, mut stamps) = (Total::default(), BTreeSet::new());

@@ -14,7 +14,7 @@ use crate::plans::counting;
 use crate::store::notes::{create_missing, last_of};
 use crate::store::pass::{Pass, Visit};
 use crate::store::sealed::Renewed;
-use crate::{ClaimId, Error, Stage, claims_at, snapshot_after};
+use crate::{ClaimId, Error, Stage, claims_at};
 
 /// In the order in which they run.
 const PASSES: &[Pass] = &[
@@ -65,10 +65,10 @@ impl Upgrade {
         options: Options,
         mut tell: impl FnMut(Progress),
     ) -> Result<(), Error> {
-        if client.governing_charter().await?.level_at(client.now()) < Level::SECOND {
+        if client.governing_charter().await?.level() < Level::SECOND {
             return Err(Error::Ledger(Outage::FirstLevel.into()));
         }
-        let sealed = Renewed::new(snapshot_after(client, client.now().date()).await?);
+        let sealed = Renewed::new(client.snapshot_of_all().await?);
         for pass in PASSES.iter().filter(|it| client.role() == Some(it.role)) {
             let walk = Walk { client, options: &options, sealed: &sealed, pass, upgrade: self };
             walk.run(&mut tell).await?;

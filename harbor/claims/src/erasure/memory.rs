@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::enrollee::Enrollee;
 use super::rows::{Kind, Row, Rows};
 use crate::store::listing::is_insurer;
-use crate::{CoverageId, Error, reference, snapshot_after};
+use crate::{CoverageId, Error, reference};
 
 /// What no erasure may reach.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -281,7 +281,7 @@ impl Hold {
             has_unseen |= row.hides_its_patient;
             Ok::<_, Error>(())
         };
-        let mut rows = Rows::since(snapshot_after(client, client.now().date()).await?);
+        let mut rows = Rows::since(client.snapshot_of_all().await?);
         rows.look_for(&memory.named_holds);
         let may_be_held = |row: &Row| {
             row.hides_its_patient || row.holds().any(|it| it.contains('/') && is_nameless(&it))

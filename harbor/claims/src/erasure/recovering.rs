@@ -12,7 +12,7 @@ use crate::history::figures::Figures;
 use crate::store::listing::is_insurer;
 use crate::store::notes::has_regional_notes;
 use crate::store::origin;
-use crate::{Error, Split, snapshot_after};
+use crate::{Error, Split};
 
 /// What [`check_recovery`] has done to a draft.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,7 +35,7 @@ pub async fn give_back(vault: Vault<'_>, peer: &str) -> Result<Vec<u8>, Error> {
             under.extend(pairs.map(|it| it.theirs));
             Ok::<_, Error>(())
         };
-        let mut rows = Rows::since(snapshot_after(client, client.now().date()).await?);
+        let mut rows = Rows::since(client.snapshot_of_all().await?);
         rows.each(|row| row.peer == peer, note).await?;
     }
     Ok(vault.give_back_with(peer, under).await?)
@@ -44,7 +44,7 @@ pub async fn give_back(vault: Vault<'_>, peer: &str) -> Result<Vec<u8>, Error> {
 /// Takes out of a `draft` whatever it should not have regained from a backup, a key file or another member.
 pub async fn check_recovery(vault: Vault<'_>, draft: &mut Draft) -> Result<Checked, Error> {
     let (client, mut checked) = (vault.client(), Checked::default());
-    let rows = async || snapshot_after(client, client.now().date()).await.map(Rows::since);
+    let rows = async || client.snapshot_of_all().await.map(Rows::since);
     let before = draft.before.clone();
     for (owner, key) in draft.keyring.lasting_mut().given.clone() {
         let earlier = before.keyring().given_by(&owner);
@@ -132,7 +132,7 @@ async fn repeat_erasures(
         }
     }
     if !scopes.is_empty() {
-        let mut rows = Rows::since(snapshot_after(client, client.now().date()).await?);
+        let mut rows = Rows::since(client.snapshot_of_all().await?);
         let Narrowed { later, figures, .. } =
             Narrowing::apply(vault, &memory, &scopes, &mut rows, &mut draft.keyring).await?;
         // The erasure has been made already, so a charter with no place for them holds up no recovery.

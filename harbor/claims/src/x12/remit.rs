@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_client::{Charter, Client, Level, Options, Transaction};
+use ledgerline_client::{Charter, Client, Level, Options, Present, Transaction};
 use ledgerline_x12::Posted;
 
 use super::periods::{Period, Series, choose};
@@ -58,7 +58,7 @@ impl Remit {
     ) -> Result<Written, E> {
         loop {
             let mut all = self.series(client, &options).await?;
-            let end = self.end(client)?;
+            let end = self.end(client.present().await.map_err(Error::from)?)?;
             let parts = self.parts(client, &all, end)?;
             let remittances = self.make(client, &all, &parts, end).await?;
             if !save(client, &options, &all, &parts).await? {
@@ -71,8 +71,8 @@ impl Remit {
         }
     }
 
-    fn end(&self, client: &Client) -> Result<SystemTime, Error> {
-        let now = SystemTime::UNIX_EPOCH + Duration::from_secs(client.now().0 / 1_000_000 + 1);
+    fn end(&self, present: Present) -> Result<SystemTime, Error> {
+        let now = SystemTime::UNIX_EPOCH + Duration::from_secs(present.time().0 / 1_000_000 + 1);
         let end = self.before.unwrap_or(now);
         if self.since.unwrap_or(end).max(end) > now {
             return Err(Error::Period(format!("is not over: it is now {}", in_utc(now))));

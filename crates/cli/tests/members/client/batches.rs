@@ -10,6 +10,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 
 use super::*;
+use crate::common::changes::amend;
 use crate::common::replica;
 
 const HOT: &str = "rec/r0/g/hot";
@@ -834,4 +835,48 @@ async fn an_unknown_outcome_shows_no_more_of_a_batch_than_a_commit_would() {
         assert_eq!(Vec::from_iter(shown.writes().map(|(key, _)| key.as_str())), [own]);
     }
     cluster.replicas().iter().for_each(|replica| cluster.resume(*replica).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_is_open_when_a_rule_comes_into_force_hides_no_write_from_it() {
+    const DOORS: &str = r#"
+        [[tables]]
+        pattern = "door/{id}"
+        kind = "record"
+        group = ["id"]
+        read = ["anyone"]
+        write = ["anyone"]
+        fields = { state = "open | shut" }
+    "#;
+    let cluster = TestCluster::start(&with_tables(1, DOORS));
+    let line = Line::held(&cluster.client(0).await).await;
+    let opening = line.add(batched(), counting_and(|it| it.put("door/1", "state=open"))).await;
+    let shutting = line.add(batched(), counting_and(|it| it.put("door/1", "state=shut"))).await;
+    // The last call keeps the batch open, with those two in it.
+    let (gate, has_turn) = (Arc::new(Semaphore::new(0)), Arc::new(Notify::new()));
+    let (closed, tell) = (gate.clone(), has_turn.clone());
+    let hold = move |transaction: Transaction| {
+        let (closed, tell) = (closed.clone(), tell.clone());
+        async move {
+            if number(&transaction, HOT).await? == 2 {
+                tell.notify_one();
+                drop(closed.acquire().await);
+            }
+            count(transaction).await
+        }
+    };
+    let holding = line.add(batched(), hold).await;
+    line.release();
+    has_turn.notified().await;
+    let rule = format!(r#"{DOORS}rules = {{ "doors stay shut" = "state = 'shut'" }}"#);
+    let doors = TableTerms::from_toml(&rule).unwrap().remove(0);
+    amend(&cluster, |terms| {
+        *terms.tables.iter_mut().find(|it| it.name() == "door").unwrap() = doors.clone();
+    })
+    .await;
+    gate.close();
+
+    let opened = opening.await.unwrap().map(|saved| saved.value);
+    assert!(matches!(opened, Err(Error::BrokenRule { .. })), "{opened:?}");
+    all_saved([shutting, holding]).await;
 }

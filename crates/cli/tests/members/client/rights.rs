@@ -265,3 +265,51 @@ async fn one_that_did_not_move_meanwhile_can_be_kept_anywhere_within_a_past_susp
         start = Start::After(feed.cursor().to_string().parse().unwrap());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_changes_after_a_snapshot_are_refused_if_some_of_what_it_showed_is_now_hidden() {
+    let cluster = with_shared_memos(None);
+    let (client, other) = (cluster.client(0).await, cluster.client(1).await);
+    let first = patiently(|| client.snapshot_of_all()).await.unwrap().epoch();
+    put(&other, "memo/m0/1", "x").await;
+    put(&other, "memo/m1/1", "x").await;
+    amend(&cluster, |terms| terms.members[0].role = "suspended".into()).await;
+    let last = patiently(|| client.snapshot_of_all()).await.unwrap();
+    let count = async |prefix, epoch| {
+        patiently(|| last.changes_after(prefix, epoch, 9)).await.map(|it| it.unwrap().len())
+    };
+    assert_eq!(count("memo", first).await, Err(Error::Expired(ledgerline_client::Expiry::Grants)));
+    assert_eq!(count("memo/m0", first).await, Ok(1));
+    assert_eq!(count("memo", last.epoch()).await, Ok(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_is_cut_off_denies_only_what_no_amendment_could_allow() {
+    let mut cluster = TestCluster::start(&with_tables(1, MEMOS));
+    let client = &cluster.client(7).await;
+    let forbidden = |it: &Transaction| it.put("memo/m7/1", "");
+    assert_eq!(
+        write(client, patient(), forbidden).await.err(),
+        Some(Violation::MayNotWrite.into())
+    );
+    let snapshot = patiently(|| client.snapshot()).await.unwrap();
+    cluster.kill_all().unwrap();
+
+    let listing = &ledgerline_client::Listing::new("memo.new", ["m7"]);
+    let list = |it: Transaction| async move { it.list(listing, 1).await };
+    let errors = tokio::join!(
+        async { write(client, Options::default(), forbidden).await.err() },
+        async { write(client, Options::default(), |it| it.put("new/1", "")).await.err() },
+        async { client.get("new/1").await.err() },
+        async { client.transact(list).await.err() },
+        async { client.feed("new", Start::Oldest).await.err() },
+        async { client.table("new").await.err() },
+        async { snapshot.get("new/1").await.err() },
+        async { snapshot.table("new").await.err() },
+        async { snapshot.changes_after("new", snapshot.epoch(), 1).await.err() },
+    );
+    for (call, error) in <[_; 9]>::from(errors).into_iter().enumerate() {
+        assert!(matches!(error, Some(Error::Unavailable(_))), "call {call}: {error:?}");
+    }
+    assert_eq!(client.counter("memo/m7/1").await, Err(Violation::WrongKind.into()));
+}

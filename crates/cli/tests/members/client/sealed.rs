@@ -153,3 +153,31 @@ async fn a_scan_of_a_snapshot_may_take_longer_than_any_one_of_its_pages_may() {
     tokio::time::sleep(Options::default().timeout).await;
     assert_eq!(scan.await.map(|found| found.len()), Ok(rows));
 }
+
+/// A shard that returns seals all that it has missed at once, and prunes it only later.
+#[tokio::test]
+async fn an_outcome_is_not_called_expired_while_its_shards_keep_it() {
+    let timing = Timing { epoch_ms: 250, retention_epochs: 60, ..Timing::default() };
+    let mut cluster = TestCluster::start(&Plan { timing, ..Plan::new(2, 8) });
+    let client = cluster.client(0).await;
+    let both =
+        |it: &Transaction| ["rec/r0/g/x", "rec/r1/g/x"].into_iter().for_each(|key| it.put(key, ""));
+    let header =
+        write(&client, patient(), both).await.unwrap().expect_commit().proof.header.clone();
+    cluster.wait_until_sealed();
+    cluster.kill_all().unwrap();
+    tokio::time::sleep(timing.epoch() * timing.retention_epochs).await;
+    // Without the other shard there is no proof, so the call has to say why.
+    let returned = Vec::from_iter(ledgerline_client::ShardId(0).replicas());
+    returned.iter().for_each(|replica| cluster.restart(*replica).unwrap());
+    let epoch = cluster.charter().epoch_of(header.ts());
+    cluster.wait_for(&returned, |it| it.applied > epoch + timing.retention_epochs.into()).unwrap();
+
+    let outcome = client.outcome(&header).await;
+    if !matches!(outcome, Err(Error::Unknown { .. })) {
+        assert_eq!(outcome, Err(Error::Expired(Expiry::Transaction)));
+        let snapshot = client.snapshot_at(epoch);
+        let changes = crate::common::patiently(|| snapshot.changes_after("rec/r0", epoch - 1, 9));
+        assert!(changes.await.is_err(), "its epoch is still kept");
+    }
+}

@@ -9,7 +9,6 @@ use futures::future::try_join_all;
 use ledgerline_client::{Client, Epoch, Listing, Snapshot, TimeSpan};
 use ledgerline_gateway::{Parameters, Problem};
 use ledgerline_harbor::fhir::{claim_summary, number_in, patient_named, resource_id};
-use ledgerline_harbor::snapshot_after;
 use ledgerline_harbor::{ClaimId, Directory, Stage, Version, claims_at, refunds};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -182,11 +181,7 @@ impl Rows {
     ) -> Result<Rows, Problem> {
         let snapshot = match &cursor {
             Some(cursor) => client.snapshot_at(Epoch(cursor.epoch)),
-            // What has just been saved may bear a time that this clock has yet to reach.
-            None => {
-                let after = client.learn_time().await? + client.charter().timing().skew();
-                snapshot_after(client, after.date()).await?
-            }
+            None => client.snapshot_of_all().await?,
         };
         let cursor = cursor.unwrap_or(Cursor { epoch: snapshot.epoch().0, stage: 0, after: None });
         Ok(Rows { snapshot, cursor, listed: VecDeque::new(), has_refunds })
