@@ -180,6 +180,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Large stores, one dimension at a time](large-stores.md)
 - [Old data: half an hour on a store of ten times memory](old-data.md), and a catch-up that asks for less
 - [What a client waits for, and what it does about a hot record](client.md)
+- [What a client may take for the present](the-present.md), whatever its clock and however old its charter
 - [The gateway and the console](gateway.md)
 - [A gateway that can face a network](facing-a-network.md)
 - [Packages, alerts, and how we know that they work](packages.md)

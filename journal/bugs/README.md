@@ -622,3 +622,14 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [926. Each page of each feed read all of its epochs' history](926-feeds-read-history-for-each-page.md)
 - [927. Unsealed debits grew for as long as seals were held up](927-debits-grow-in-a-hold-up.md)
 - [984. The console left claims out, and did not say what its verdicts were about](984-console-says-too-little.md)
+- [940. A client with a slow clock believed retired replicas](940-slow-clock-dials-retired-seats.md)
+- [941. `freeze` took a shard that was down for one that had not begun](941-freeze-skips-a-shard.md)
+- [942. After a pause or a leap of the client's clocks, "now" was another time](942-now-after-a-pause.md)
+- [943. An asyncio feed from "now" skipped a pause before its first read](943-asyncio-feed-skips-a-pause.md)
+- [944. As an outage ended, an outcome that was kept was called expired](944-expired-by-arithmetic.md)
+- [945. Feeds and mirrors judged a page by an older charter than the one that cut it](945-page-outruns-the-chain.md)
+- [946. A long export showed two moments after its member's rights narrowed](946-export-of-two-moments.md)
+- [947. A batch hid a write from a rule that came into force while it was open](947-batch-across-an-amendment.md)
+- [948. A client that was cut off denied a write that an amendment had allowed](948-denied-while-cut-off.md)
+- [949. The gateway's status gave a role that was not yet in force](949-pending-role-in-status.md)
+- [950. With a replaced key, `status` reported an outage](950-replaced-key-called-an-outage.md)
