@@ -837,7 +837,7 @@ async fn an_unknown_outcome_shows_no_more_of_a_batch_than_a_commit_would() {
     cluster.replicas().iter().for_each(|replica| cluster.resume(*replica).unwrap());
 }
 
-#[tokio::test(flavor = "multi_thread")]
+#[tokio::test]
 async fn a_batch_that_is_open_when_a_rule_comes_into_force_hides_no_write_from_it() {
     const DOORS: &str = r#"
         [[tables]]
@@ -868,6 +868,7 @@ async fn a_batch_that_is_open_when_a_rule_comes_into_force_hides_no_write_from_i
     let holding = line.add(batched(), hold).await;
     line.release();
     has_turn.notified().await;
+    assert!(!opening.is_finished(), "the batch is not open");
     let rule = format!(r#"{DOORS}rules = {{ "doors stay shut" = "state = 'shut'" }}"#);
     let doors = TableTerms::from_toml(&rule).unwrap().remove(0);
     amend(&cluster, |terms| {
