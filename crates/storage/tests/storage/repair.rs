@@ -212,3 +212,19 @@ fn a_store_with_a_wrong_byte_or_another_key_does_not_verify() {
     fs::write(blobs, bytes).unwrap();
     assert!(is_damaged(row_key()));
 }
+
+#[test]
+fn a_store_behind_a_link_is_taken_back_and_the_one_in_its_place_is_kept_aside() {
+    let (data, elsewhere) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let folder = DataFolder::open(data.path()).unwrap();
+    std::os::unix::fs::symlink(&elsewhere, folder.store()).unwrap();
+    let has_row =
+        || RocksStore::open(folder.store(), row_key()).unwrap().get(None, b"d00000").is_some();
+    drop(filled(&folder.store(), 1));
+    let unread = folder.set_unread_store_aside().unwrap();
+    assert!(DataFolder::were_only_unread(&unread) && !has_row());
+
+    folder.take_store_back(&unread).unwrap();
+    let [other] = &folder.remains()[..] else { panic!("{:?}", folder.remains()) };
+    assert!(has_row() && folder.store().is_symlink() && !DataFolder::were_only_unread(other));
+}
