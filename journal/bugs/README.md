@@ -633,3 +633,12 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [948. A client that was cut off denied a write that an amendment had allowed](948-denied-while-cut-off.md)
 - [949. The gateway's status gave a role that was not yet in force](949-pending-role-in-status.md)
 - [950. With a replaced key, `status` reported an outage](950-replaced-key-called-an-outage.md)
+- [990. A `--since` after the last period left payments out of every 835](990-835-gap.md)
+- [991. A second `x12 remit` emptied the file of one that was still running](991-two-remits-one-file.md)
+- [992. `x12 remit --with` one's own name began a second series for everyone](992-remit-with-own-name.md)
+- [993. Writing an 835 again gave another file](993-835-written-again-differs.md)
+- [994. An interrupted period for all members was in every later `--with` 835](994-interrupted-period-repeats.md)
+- [995. An 835 took its refunds' times from the hospital](995-refund-times.md)
+- [996. A claim was paid under one `CLP01` and reversed under another](996-clp01-depends-on-the-period.md)
+- [997. `--posted` refused the 835s of members whose names begin alike](997-posted-835s-of-long-names.md)
+- [998. The 835 after a reload said that a partly refunded payment was $0](998-difference-misstates-bpr02.md)

@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
+use std::process::Command;
 
 use ledgerline_client::Level;
 use ledgerline_cluster::Plan;
 use serde_json::Value;
 
 use super::desk::Desk;
+use crate::common::assert_fails_with;
+use crate::common::tools::succeed;
 use crate::exchange::harbor_plan;
 
 /// The dollars of each trace number in these files, as a billing system would post them.
@@ -60,13 +64,12 @@ fn an_835_begins_where_the_last_ended_with_each_member_and_an_exact_period_is_wr
     let all = ["first", "one", "last"].map(|it| posted(&desk, &[it]));
     assert_eq!(all, [vec![1, 11], vec![12], vec![5, 13]]);
 
-    let read = |name| fs::read(desk.folder.path().join(name)).unwrap();
     for (file, period) in [
         ("first", format!("--since 1970-01-01 --before {first}")),
         ("last", format!("--before {last}")),
     ] {
         remit(&desk, &format!("again {period}"));
-        assert_eq!(read("again"), read(file));
+        assert_eq!(read(&desk, "again"), read(&desk, file));
     }
     for period in
         ["--since 2020-01-01", "--before 2020-01-01", &format!("--since {first} --with m7")]
@@ -117,4 +120,73 @@ fn a_member_that_an_earlier_release_may_have_remitted_for_gives_its_first_start(
     pay(&desk, "m7", 2);
     remit(&desk, "next");
     assert_eq!(posted(&desk, &["first", "next"]), [1, 2]);
+}
+
+fn read(desk: &Desk, name: &str) -> Vec<u8> {
+    fs::read(desk.folder.path().join(name)).unwrap()
+}
+
+#[test]
+fn no_start_leaves_a_payment_out_of_all_835s() {
+    let desk = Desk::open();
+    pay(&desk, "m7", 1);
+    let monday = remit(&desk, "monday");
+    pay(&desk, "m7", 2);
+    remit(&desk, &format!("first --since {monday} --as m7"));
+    pay(&desk, "m7", 4);
+    let tuesday = remit(&desk, "tuesday");
+    desk.refuses(&format!("x12 remit late --since {tuesday} --with m0 --as m7"), "would leave out");
+    desk.refuses("x12 remit own --with m7 --as m7", "another member");
+    remit(&desk, "next --as m7");
+    assert_eq!(posted(&desk, &["first", "next"]), [1, 2, 4]);
+}
+
+#[test]
+fn an_interrupted_period_is_in_one_file_for_each_member_and_that_file_is_written_again_whole() {
+    let desk = Desk::open();
+    desk.said("claim contract m6 73721=1200");
+    desk.said("claim accept m0 --as m6");
+    pay(&desk, "m7", 1);
+    pay(&desk, "m6", 11);
+    desk.refuses("x12 remit no/such/folder", "cannot write");
+    pay(&desk, "m7", 2);
+    pay(&desk, "m6", 12);
+    let one = remit(&desk, "one --with m7");
+    remit(&desk, &format!("copy --before {one}"));
+    assert_eq!(read(&desk, "copy"), read(&desk, "one"));
+    remit(&desk, "none --with m7");
+    let rest = remit(&desk, "rest");
+    let all = ["one", "none", "rest"].map(|it| posted(&desk, &[it]));
+    assert_eq!(all, [vec![1, 2], vec![], vec![11, 12]]);
+    for (file, end) in [("one", one), ("rest", rest)] {
+        remit(&desk, &format!("copy --before {end}"));
+        assert_eq!(read(&desk, "copy"), read(&desk, file));
+    }
+}
+
+/// The directory is a pipe, which holds the run up once it has looked at its file.
+#[test]
+fn a_run_does_not_replace_what_another_has_written_since_it_began() {
+    let desk = Desk::open();
+    let path = |name| desk.folder.path().join(name);
+    pay(&desk, "m7", 1);
+    succeed(Command::new("mkfifo").arg(path("pipe")));
+    std::thread::scope(|scope| {
+        scope.spawn(|| desk.refuses("x12 remit day --directory pipe", "another name"));
+        let mut pipe = fs::File::options().write(true).open(path("pipe")).unwrap();
+        remit(&desk, "day");
+        pay(&desk, "m7", 2);
+        pipe.write_all(&read(&desk, "directory")).unwrap();
+    });
+    let mut redirected = desk.command("x12 remit /dev/stdout");
+    redirected.stdout(fs::File::create(path("printed")).unwrap());
+    assert_fails_with(&redirected.output().unwrap(), "would overwrite the 835");
+    let end = remit(&desk, "next");
+    assert_eq!(posted(&desk, &["day", "next"]), [1, 2]);
+
+    desk.refuses("x12 remit early --posted day next --before 2020-01-01", "before the last one");
+    let settled = remit(&desk, "none --posted day next");
+    desk.refuses(&format!("x12 remit none --before {settled}"), "give those again");
+    remit(&desk, &format!("copy --before {end}"));
+    assert_eq!(read(&desk, "copy"), read(&desk, "next"));
 }

@@ -167,6 +167,7 @@ fn a_lost_payment_that_is_made_again_is_remitted_once() {
 
     new.said("x12 remit rest --posted posted posted --directory directory --as m7");
     assert_eq!(advices("rest"), ["A -1000", "B -400", "B 500", "D 200"]);
+    assert!(fs::read_to_string(path("rest")).unwrap().contains("BPR*I*200*"));
     new.settle(&claims[0]);
     new.said("x12 remit next --as m7");
     assert_eq!(advices("next"), ["A 1000"]);

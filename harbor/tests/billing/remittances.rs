@@ -6,7 +6,9 @@ use futures::{StreamExt, stream};
 use ledgerline_client::{Error, Expiry, Level, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::x12::remittances;
-use ledgerline_harbor::{ClaimId, Directory, Refund};
+use ledgerline_harbor::{
+    ClaimId, Directory, Operation, Record, Refund, Refunded, Source, snapshot_after,
+};
 use serde_json::{Value, json};
 
 use super::desk::{CLAIM, Desk, file, resource, scan};
@@ -363,7 +365,7 @@ fn references_that_x12_cannot_write_are_not_made_one_account_number() {
         desk.settle(&claim);
     }
     let advices = desk.remitted("CLP");
-    assert_eq!(Vec::from_iter(advices.iter().map(|it| &it[..6])), ["CLP*1*", "CLP*2*"]);
+    assert_eq!(Vec::from_iter(advices.iter().map(|it| &it[..6])), ["CLP*A ", "CLP*2*"]);
 }
 
 #[test]
@@ -421,6 +423,72 @@ fn nor_does_it_under_a_charter_with_no_table_for_notes() {
     plan.tables.retain(|it| it.name() != "filed");
     let dollars = remitted_after_two_refunds(&plan, &bare_refund(40_000, 40_000));
     assert!(dollars == 500, "bug 292: the 835s come to ${dollars}");
+}
+
+/// After an 835 with a refund of $400, the hospital adds a trace for a refund that it never made. Its next refund gives a
+/// false time for the first, dates most of itself long ago, and leaves a trace for each of many totals.
+#[test]
+fn an_835_dates_refunds_by_the_ledgers_stamps_and_is_short_whatever_the_hospital_writes() {
+    let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
+    desk.said(&format!("claim submit {CLAIM} --line 73721=1000 --as m7"));
+    desk.settle(CLAIM);
+    desk.said(&format!("claim refund {CLAIM} 400 --as m7"));
+    let (first, first_end) = (next_835(&desk, &mut since).0, since.clone());
+
+    let trace = |total: u32| format!("{}/{total}", CLAIM.replace("claim", "refunded"));
+    succeed(desk.command("txn --as m7 create").args([&trace(1), ""]));
+    let history = json!({ "earlier_refunds": [[u64::MAX, 40_000], [1, 49_900]] });
+    let mut refund = desk.command("txn --as m7 add account/m7 -10000 add account/m0 10000 put");
+    refund.args([CLAIM.replace("claim", "refund"), format!("total=50000\n{history}\n")]);
+    for total in (40_100..=50_000).step_by(100) {
+        refund.args(["create", &trace(total), ""]);
+    }
+    succeed(&mut refund);
+    let second = posted(&next_835(&desk, &mut since).0);
+    assert_eq!((second[0].1, second[1].1, second.len()), (-600, 599, 32));
+    assert_eq!(second.iter().map(|it| it.1).sum::<i64>(), -100);
+    desk.said(&format!("x12 remit again --before {first_end}"));
+    let again = std::fs::read_to_string(desk.folder.path().join("again")).unwrap();
+    assert_eq!(Vec::from_iter(again.lines()), first);
+}
+
+/// 0.4.0 goes by the record's history, so that must not have the time at which the function ran.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_refunds_in_one_transaction_have_its_time() {
+    let cluster = super::cluster();
+    let exchange = Exchange::open(&cluster).await;
+    let (claim, insurer) = (exchange.stored_claim("r0", "ada", 1), &exchange.insurer);
+    exchange.cover(&claim.coverage(), true, 0).await;
+    save(&exchange.hospital, submit(&claim)).await.unwrap();
+    save(insurer, adjudicate(&claim)).await.unwrap();
+    save(insurer, pay(&claim)).await.unwrap();
+    let refund = &Refund { claim: claim.clone(), amount: 1_000, note: Vec::new() };
+    let both = |it: Transaction| async move {
+        refund.perform(&it).await?;
+        refund.perform(&it).await
+    };
+    exchange.hospital.transact(both).await.unwrap();
+    let snapshot =
+        snapshot_after(insurer, insurer.now().date() + Duration::from_secs(1)).await.unwrap();
+    let stored = snapshot.dated(claim.refund_key()).await.unwrap().unwrap();
+    assert_eq!(Refunded::from_value(&stored.record).unwrap().earlier, [(u64::MAX, 1_000)]);
+    for (period, advices) in
+        [(SystemTime::UNIX_EPOCH..stored.at, 1), (stored.at..snapshot.as_of().date(), 4)]
+    {
+        let all = remittances(&snapshot, period, None, &Directory::default()).await.unwrap();
+        assert_eq!(all[0].advices, advices);
+    }
+}
+
+#[test]
+fn a_claims_account_number_does_not_depend_on_what_else_its_835_has() {
+    let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
+    desk.settle(&desk.bill("fhir", resource("77", 100)));
+    desk.said(&format!("claim submit {CLAIM} --line 99213=9 --reference 77 --as m7"));
+    desk.settle(CLAIM);
+    assert_eq!(posted(&next_835(&desk, &mut since).0), [("77".into(), 100), ("77".into(), 9)]);
+    desk.said(&format!("claim void {CLAIM} --as m7"));
+    assert_eq!(posted(&next_835(&desk, &mut since).0), [("77".into(), -9)]);
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub enum NotPosted {
 pub struct Posted {
     /// Its sender and its receiver.
     parties: [String; 2],
+    /// Its receiver's whole name, if there was room for that.
+    receiver: Option<String>,
     pub remittance: Remittance,
 }
 
@@ -29,9 +31,10 @@ impl Posted {
         segments.chunk_by(|_, next| next.id() != "ISA").map(interchange).collect()
     }
 
-    /// Whether it went between these [agreed](crate::Address::agreed) addresses.
+    /// Whether it may have gone between these [agreed](crate::Address::agreed) addresses. Long ones were cut short.
     pub fn is_between(&self, from: &str, to: &str) -> bool {
         self.parties == [from, to].map(|it| clean(it, 15))
+            && self.receiver.as_ref().is_none_or(|it| *it == clean(to, usize::MAX))
     }
 }
 
@@ -52,7 +55,11 @@ fn interchange(segments: &[Segment]) -> Result<Posted, NotPosted> {
         })
     };
     let remittance = whole().ok_or(NotPosted::Segment(last.position))?;
-    Ok(Posted { parties: [6, 8].map(|it| first.element(it).into()), remittance })
+    Ok(Posted {
+        parties: [6, 8].map(|it| first.element(it).into()),
+        receiver: reference(header, "PQ"),
+        remittance,
+    })
 }
 
 /// What comes before the first segment with this `id`, and the loops that begin with one.
@@ -188,6 +195,21 @@ mod tests {
             services: claim.services.iter().map(paid).collect(),
             refunded,
         }
+    }
+
+    #[test]
+    fn an_835_tells_receivers_apart_whose_names_begin_alike() {
+        let names = ["mercy-hospital-north", "mercy-hospital-south"];
+        let (payer, payee, trace, advices) = Default::default();
+        let [from, to] = ["m0", names[0]].map(Address::agreed);
+        let text = Remittance { payer, payee, trace, advices }.write(
+            &from,
+            &to,
+            SystemTime::UNIX_EPOCH,
+            1,
+        );
+        let posted = Posted::read(text.as_bytes()).unwrap().remove(0);
+        assert_eq!(names.map(|it| posted.is_between("m0", it)), [true, false]);
     }
 
     #[test]

@@ -108,7 +108,7 @@ pub fn written_account(account: &str) -> String {
 
 impl Advice {
     /// Its claim, as an 835 names that, and what was billed and paid. Its reversal has the same.
-    pub fn subject(&self) -> impl Ord + use<> {
+    pub fn subject(&self) -> impl Ord + Clone + use<> {
         let billed = self.sum(|paid| paid.service.cents.into());
         (self.control_number.clone(), written_id(&self.member), billed, self.paid())
     }

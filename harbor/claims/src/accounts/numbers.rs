@@ -27,11 +27,10 @@ fn number(claim: &Claim) -> Option<String> {
 
 /// The number by which a claim is known among its hospital's claims to one insurer.
 ///
-/// To spare it a key, a typed claim takes no part unless its document makes the number differ
-/// from its reference.
+/// To spare it a key, a typed claim takes no part unless the number differs from its reference.
 pub(crate) fn posted_number(claim: &Claim) -> Option<String> {
     let account = written_account(&account(claim)?);
-    let is_plain = claim.document.is_empty() || claim.reference.as_ref() == Some(&account);
+    let is_plain = claim.reference.as_ref() == Some(&account);
     (claim.mark.is_some() || !is_plain).then_some(account)
 }
 

@@ -1,50 +1,43 @@
 //! When each of a payment's refunds was made.
+//!
+//! Only the ledger's own stamps count. The rules let a trace, like the refunds' record, be written only once that much
+//! has been refunded. So what had been refunded at any moment is the greatest total that had been stamped by then, and
+//! nothing that is written later can change that.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use ledgerline_client::{Charter, Client, Level, Snapshot, Timestamp, Transaction};
 
 use crate::model::days::micros;
 use crate::store::notes::{Note, Pointer};
-use crate::store::traces;
+use crate::store::{origin, traces};
 use crate::{Cents, ClaimId, Dated, Error, Refunded, Version};
 
-/// From when no 835 is written, and no refund made, by a build that leaves refunds out of 835s. Those that were made
-/// before count as of this moment.
-pub(crate) fn second_level(charter: &Charter) -> SystemTime {
-    let first = charter.chain().take_while(|it| it.level() >= Level::SECOND).last();
+/// From when no build runs that lacks this `level`.
+pub(crate) fn level_since(charter: &Charter, level: Level) -> SystemTime {
+    let first = charter.chain().take_while(|it| it.level() >= level).last();
     first.map_or(Timestamp(u64::MAX), Charter::begins).date()
 }
 
-impl Dated<Refunded> {
-    /// Adds the earlier refunds of the stored claim `id` that its body leaves out. Those from before level 2 are
-    /// reported at one time, so it does not tell them apart.
-    pub(crate) async fn recall(&mut self, snapshot: &Snapshot, id: &ClaimId) -> Result<(), Error> {
-        let traces = traces::read_refunds(snapshot, id).await?;
-        let mut known = Vec::from_iter(
-            traces.iter().filter_map(|(key, it)| Some((it.ts.0, traces::total_of(key)?))),
-        );
-        let last = (micros(self.at), self.record.total);
-        let untraced = known.iter().all(|it| it.1 != last.1).then_some(last);
-        known.extend(Box::pin(note(snapshot.client(), id, untraced)).await?);
-        known.retain(|_| self.at >= second_level(snapshot.client().charter()));
-        self.record.earlier.extend(known);
-        self.record.earlier.sort_by_key(|(_, total)| *total);
-        Ok(())
-    }
+/// From when no 835 is written, and no refund made, by a build that leaves refunds out of 835s. Those that were made
+/// before count as one, of this moment.
+pub(crate) fn second_level(charter: &Charter) -> SystemTime {
+    level_since(charter, Level::SECOND)
+}
 
-    /// What the next refund has as its `earlier`.
-    pub(crate) fn history(self) -> Vec<(u64, Cents)> {
-        let at = micros(self.at);
+impl Dated<Refunded> {
+    /// What the next refund has as its `earlier`. If this one `is_unsaved`, it has no time yet, and the refund after the
+    /// next fills that in.
+    pub(crate) fn history(self, is_unsaved: bool) -> Vec<(u64, Cents)> {
+        let at = if is_unsaved { u64::MAX } else { micros(self.at) };
         let all = self.record.earlier.into_iter().chain([(u64::MAX, self.record.total)]);
-        // One that shared its transaction with the last could not know its time.
         all.map(|(micros, total)| (micros.min(at), total)).collect()
     }
 }
 
 /// Notes a refund that other software has left `untraced`, and that its next one would replace. A later 835 could not
 /// tell then how much has been reported. Gives those that this member has noted before.
-pub(crate) async fn note(
+async fn note(
     client: &Client,
     id: &ClaimId,
     untraced: Option<(u64, Cents)>,
@@ -70,20 +63,47 @@ pub(crate) async fn note(
 }
 
 impl Version {
-    /// The total after each of its refunds. All lie between its payment and the last, even if those have been loaded.
-    pub(crate) fn refunds(&self) -> Vec<Dated<Cents>> {
+    /// The total after each of its refunds, in order. `id` is its stored one.
+    pub(crate) async fn refunds(
+        &self,
+        snapshot: &Snapshot,
+        id: &ClaimId,
+    ) -> Result<Vec<Dated<Cents>>, Error> {
         let Some((last, payment)) = self.refund.as_ref().zip(self.payment.as_ref()) else {
-            return Vec::new();
+            return Ok(Vec::new());
         };
-        let mut all = Vec::<Dated<Cents>>::new();
-        for &(micros, total) in &last.record.earlier {
-            let at = SystemTime::UNIX_EPOCH + Duration::from_micros(micros);
-            let (since, before) = all.last().map_or((payment.at, 0), |it| (it.at, it.record));
-            if before < total && total < last.record.total {
-                all.push(Dated { at: at.max(since).min(last.at), record: total });
-            }
-        }
-        all.push(Dated { at: last.at, record: last.record.total });
-        all
+        let (client, last) = (snapshot.client(), (micros(last.at), last.record.total));
+        let traces = traces::read_refunds(snapshot, id).await?;
+        let mut stamped = Vec::from_iter(
+            traces.into_iter().filter_map(|(key, it)| Some((it.ts.0, traces::total_of(&key)?))),
+        );
+        let untraced = (!stamped.contains(&last)).then_some(last);
+        let noted = Box::pin(note(client, id, untraced)).await?;
+        // A note that has been loaded may be of a refund that was lost.
+        stamped.extend(noted.into_iter().filter(|it| it.0 >= client.charter().terms().founded.0));
+        stamped.retain(|it| it.1 <= last.1);
+        stamped.push(last);
+
+        // Records are loaded in any order.
+        let loaded = origin::loaded_before(client.charter());
+        let dated = stamped.into_iter().map(|(micros, total)| match Timestamp(micros).date() {
+            at if at < loaded => (payment.at, total),
+            at => (at, total),
+        });
+        Ok(rises(dated.collect(), second_level(client.charter())))
     }
+}
+
+/// Those of the `stamped` totals that exceed all before them.
+fn rises(mut stamped: Vec<(SystemTime, Cents)>, second_level: SystemTime) -> Vec<Dated<Cents>> {
+    let early = stamped.extract_if(.., |it| it.0 < second_level).map(|it| it.1).max();
+    stamped.extend(early.map(|total| (second_level, total)));
+    stamped.sort_unstable();
+    let mut all = Vec::<Dated<Cents>>::new();
+    for (at, total) in stamped {
+        if total > all.last().map_or(0, |it| it.record) {
+            all.push(Dated { at, record: total });
+        }
+    }
+    all
 }

@@ -174,6 +174,10 @@ pub enum Error {
     Period(String),
     #[error("one of the posted 835s is not between you and one other member")]
     OthersRemittance,
+    #[error(
+        "the posted 835 with trace number {0} fits several members, so give the directory that it was written with"
+    )]
+    UnclearRemittance(String),
 }
 
 fn dollars(cents: Cents) -> String {

@@ -11,7 +11,7 @@ use crate::{Cents, Record};
 pub struct Refunded {
     pub total: Cents,
     /// The time of each earlier one, in microseconds since 1970, and the total that it made. No rule checks this, so
-    /// other software may leave it out. It is the first line of the body, as JSON.
+    /// only earlier releases' 835s go by it. It is the first line of the body, as JSON.
     pub earlier: Vec<(u64, Cents)>,
     pub note: Vec<u8>,
 }

@@ -110,7 +110,8 @@ impl Operation for Refund {
         if !(1..=payment.amount.saturating_sub(before)).contains(amount) {
             return Err(Error::Refundable(payment.amount.saturating_sub(before)));
         }
-        let earlier = opened.map_or(Vec::new(), Dated::history);
+        let is_unsaved = transaction.has_written(&id.refund_key());
+        let earlier = opened.map_or(Vec::new(), |it| it.history(is_unsaved));
         let refunded = Refunded { total: before + amount, earlier, note: note.clone() };
         // The replicas have seen the earlier totals and times, so only a note is secret.
         match note.is_empty() {

@@ -2,14 +2,13 @@
 //!
 //! Payments, rulings and voids are written once, and each is indexed by its two parties and its time.
 //! So the work is that of the period alone, and every snapshot after it gives the same answer. A claim's refunds
-//! are one record, which has the time of each and is indexed by the last. So all those since the period began are read.
+//! are one record, which is indexed by the time of the last. So all those since the period began are read.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
-use ledgerline_client::secrecy::Locked;
 use ledgerline_client::{Listing, Snapshot};
 use ledgerline_x12::Decision;
 
@@ -19,13 +18,15 @@ use crate::store::listing::contracts;
 use crate::store::sealed::Renewed;
 use crate::store::source::{find_dated, opened_lineage};
 use crate::{
-    Cents, Claim, ClaimId, ContractId, Dated, Error, Record, Refunded, Response, Ruling, Source,
-    Version, refunds,
+    Cents, Claim, ClaimId, ContractId, Dated, Error, Response, Ruling, Source, Version, refunds,
 };
 
 const PAGE: usize = 1_000;
 const LISTINGS_AT_ONCE: usize = 8;
 const READS_AT_ONCE: usize = 32;
+
+/// The most refunds of one claim that an 835 tells apart. Each repeats the whole claim twice, and costs its hospital a cent.
+const REFUNDS: usize = 16;
 
 const DECISIONS: [Decision; 3] = [Decision::Processed, Decision::Denied, Decision::Reversal];
 
@@ -116,15 +117,8 @@ impl Period {
         if decision == Decision::Reversal && !was_advised(snapshot, &id).await? {
             return Ok(Vec::new());
         }
-        let mut version = Version::read(snapshot, id.clone()).await?;
-        let since = second_level(snapshot.client().charter());
-        if decision == Decision::Corrected
-            && let Some(refund) = version.refund.as_mut()
-        {
-            refund.recall(snapshot, &id).await?;
-        }
-        let mut steps = steps(&version, decision, since);
-        steps.retain(|it| self.times.contains(&it.at));
+        let version = Version::read(snapshot, id.clone()).await?;
+        let steps = self.steps(snapshot, &id, &version, decision).await?;
         if steps.is_empty() {
             return Ok(Vec::new());
         }
@@ -134,12 +128,33 @@ impl Period {
             None => Vec::new(),
         };
         earlier.iter().try_for_each(|it| it.record.require_not_lost())?;
-        if decision == Decision::Corrected
-            && version.unopened.get(Refunded::NAME) == Some(&Locked::Lost)
-        {
-            return Err(Error::Locked(Locked::Lost));
-        }
         Ok(steps.into_iter().map(|step| keep(&version, &earlier, step)).collect())
+    }
+
+    /// Those of one kind that the stored claim `id` has in the period.
+    async fn steps(
+        &self,
+        snapshot: &Snapshot,
+        id: &ClaimId,
+        version: &Version,
+        decision: Decision,
+    ) -> Result<Vec<Step>, Error> {
+        let Version { response, payment, refund, void, .. } = version;
+        let since = second_level(snapshot.client().charter());
+        let refund = refund.as_ref().filter(|_| void.as_ref().is_none_or(|void| since <= void.at));
+        let (at, refunded) = match (decision, refund) {
+            (Decision::Processed, _) => (payment.as_ref().map(|it| it.at), 0),
+            (Decision::Denied, _) => (response.as_ref().map(|it| it.at), 0),
+            (Decision::Reversal, _) => {
+                (void.as_ref().map(|it| it.at), refund.map_or(0, |it| it.record.total))
+            }
+            (Decision::Corrected, None) => (None, 0),
+            (Decision::Corrected, Some(_)) => {
+                return Ok(corrections(&version.refunds(snapshot, id).await?, &self.times));
+            }
+        };
+        let at = at.filter(|at| self.times.contains(at));
+        Ok(Vec::from_iter(at.map(|at| Step { at, decision, refunded })))
     }
 
     /// An index has whole seconds, so this may list a little more than the period.
@@ -170,24 +185,15 @@ async fn was_advised(snapshot: &Snapshot, id: &ClaimId) -> Result<bool, Error> {
 }
 
 /// Each refund reverses the advice before it and gives a new one, so a claim's advices add up to what it has paid.
-fn steps(version: &Version, decision: Decision, since: SystemTime) -> Vec<Step> {
-    let mut refunds = version.refunds();
-    refunds.retain(|_| version.void.as_ref().is_none_or(|void| since <= void.at));
-    refunds.iter_mut().for_each(|refund| refund.at = refund.at.max(since));
-    let (at, refunded) = match decision {
-        Decision::Processed => (version.payment.as_ref().map(|it| it.at), 0),
-        Decision::Denied => (version.response.as_ref().map(|it| it.at), 0),
-        Decision::Reversal => {
-            (version.void.as_ref().map(|it| it.at), refunds.last().map_or(0, |it| it.record))
-        }
-        Decision::Corrected => {
-            let before = [0].into_iter().chain(refunds.iter().map(|it| it.record));
-            let both = |(&Dated { at, record }, before)| {
-                [(Decision::Reversal, before), (decision, record)]
-                    .map(|(decision, refunded)| Step { at, decision, refunded })
-            };
-            return refunds.iter().zip(before).flat_map(both).collect();
-        }
-    };
-    Vec::from_iter(at.map(|at| Step { at, decision, refunded }))
+fn corrections(refunds: &[Dated<Cents>], times: &Range<SystemTime>) -> Vec<Step> {
+    let by = |time| refunds.partition_point(|it| it.at < time);
+    let (earlier, own) = refunds[..by(times.end)].split_at(by(times.start.min(times.end)));
+    let Some((last, others)) = own.split_last() else { return Vec::new() };
+    let (mut steps, mut before) = (Vec::new(), earlier.last().map_or(0, |it| it.record));
+    for &Dated { at, record } in others.iter().take(REFUNDS - 1).chain([last]) {
+        let both = [(Decision::Reversal, before), (Decision::Corrected, record)];
+        steps.extend(both.map(|(decision, refunded)| Step { at, decision, refunded }));
+        before = record;
+    }
+    steps
 }

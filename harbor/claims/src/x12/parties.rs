@@ -11,6 +11,9 @@ use crate::{Directory, Organization};
 
 const NPI_SYSTEM: &str = "http://hl7.org/fhir/sid/us-npi|";
 
+/// What `N102` has room for.
+const NAME_CHARACTERS: usize = 60;
+
 pub(super) fn named(name: &str) -> Party {
     Party { name: name.into(), id: name.into(), ..Party::default() }
 }
@@ -26,6 +29,22 @@ pub(super) fn payee(member: &str, sent: Option<&Party>, directory: &Directory) -
         (id.len() == 10 && id.bytes().all(|it| it.is_ascii_digit())).then(|| id.to_owned())
     };
     party(member, sent, "XX", only_id(member, directory, as_npi), directory)
+}
+
+/// Whether a `party` that has been read from an 835 is how that would name this member.
+pub(super) fn stands_for(party: &Party, member: &str, directory: &Directory) -> bool {
+    let listed = |key: &str| directory.members.get(key).map(String::as_str);
+    if let Some(name) = listed(&party.id).or(listed(&format!("{NPI_SYSTEM}{}", party.id))) {
+        return name == member;
+    }
+    let is_described = |it: &Organization| {
+        [(&it.id, &party.id), (&it.name, &party.name)]
+            .iter()
+            .any(|(own, read)| !own.is_empty() && own == read)
+    };
+    directory.organizations.get(member).is_some_and(is_described)
+        || party.id == member
+        || party.name == member.get(..NAME_CHARACTERS).unwrap_or(member)
 }
 
 /// One 835 is of many claims, of which only some may give a party's address.
@@ -73,4 +92,24 @@ fn party(
         party.address = address;
     }
     party
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_party_stands_for_its_own_member_and_not_for_one_whose_name_begins_alike() {
+        let names = ["blue-cross-blue-shield-texas", "blue-cross-blue-shield-ohio"];
+        let mut directory = Directory::default();
+        let fitting =
+            |party: &Party, directory: &Directory| names.map(|it| stands_for(party, it, directory));
+        assert_eq!(fitting(&payer(names[0], None, &directory), &directory), [true, false]);
+
+        directory.members.insert("60054".into(), names[0].into());
+        let sent = Party { id: "60054".into(), ..named(names[1]) };
+        assert_eq!(fitting(&payer(names[0], Some(&sent), &directory), &directory), [true, false]);
+        let unlisted = Party { name: "BLUE".into(), ..sent };
+        assert_eq!(fitting(&unlisted, &Directory::default()), [false, false]);
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! A period is saved before its file is written, and is marked afterwards. One that has no mark goes into the next file
 //! too, under the same trace numbers. So a crash, or two programs at once, can neither lose a payment nor renumber it.
+//! The marks also say which periods were in one file, so that it can be written again.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -11,8 +12,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Charter, Client, Level, Options, Present, Transaction};
 use ledgerline_x12::Posted;
 
-use super::periods::{Period, Series, choose};
+use super::periods::{Asked, Obstacle, Period, Series, choose};
 use super::remitting::{Remitted, remittances, unposted};
+use crate::history::refunds::level_since;
 use crate::store::listing::contracts;
 use crate::store::notes::create_missing;
 use crate::store::origin;
@@ -21,12 +23,12 @@ use crate::{Directory, Error, snapshot_after};
 const SERIES_AT_ONCE: usize = 32;
 
 /// Asks for an 835 for each insurer and payee, of what was paid, denied, refunded or voided in a period. That must be one
-/// for which this member has written them before, or else overlap none of those.
+/// for which this member has written them before, or else overlap none of those and leave no gap after them.
 #[derive(Default)]
 pub struct Remit {
     /// By default, the end of the period before.
     pub since: Option<SystemTime>,
-    /// By default, now.
+    /// By default, now. The end of an earlier file asks for that file again.
     pub before: Option<SystemTime>,
     /// Only the claims to which this member is a party as well.
     pub with: Option<String>,
@@ -42,10 +44,10 @@ pub struct Written {
     pub end: SystemTime,
 }
 
-/// What is to be written of one series: its periods, of which one may be new.
+/// What is to be written of one series: its periods, and those of them that it has yet to save.
 struct Part {
     times: Vec<Range<SystemTime>>,
-    new: Option<Period>,
+    new: Vec<Period>,
 }
 
 impl Remit {
@@ -56,10 +58,13 @@ impl Remit {
         options: Options,
         write: impl FnOnce(&[Remitted]) -> Result<(), E>,
     ) -> Result<Written, E> {
+        if self.with.as_deref() == Some(client.name()) {
+            return Err(Error::Period("must be with another member than you".into()).into());
+        }
         loop {
-            let mut all = self.series(client, &options).await?;
+            let (mut all, astray) = self.series(client, &options).await?;
             let end = self.end(client.present().await.map_err(Error::from)?)?;
-            let parts = self.parts(client, &all, end)?;
+            let parts = self.parts(client, &all, astray, end)?;
             let remittances = self.make(client, &all, &parts, end).await?;
             if !save(client, &options, &all, &parts).await? {
                 continue;
@@ -85,79 +90,113 @@ impl Remit {
     }
 
     /// That for all members, and then that of each one that is asked for.
-    async fn series(&self, client: &Client, options: &Options) -> Result<Vec<Series>, Error> {
+    ///
+    /// 0.4.0 let a member have a series with itself, whose 835s were with everyone. This also gives the end of that.
+    async fn series(
+        &self,
+        client: &Client,
+        options: &Options,
+    ) -> Result<(Vec<Series>, Option<SystemTime>), Error> {
         client.governing_charter().await?;
         let other =
             |it: crate::ContractId| if it.payer == client.name() { it.provider } else { it.payer };
         let names = self.with.clone().map_or_else(
             || Vec::from_iter(contracts(client).into_iter().map(other)),
-            |it| vec![it],
+            |it| vec![it, client.name().into()],
         );
         let all = [None].into_iter().chain(names.into_iter().map(Some));
-        stream::iter(all)
-            .map(|with| Series::read(client, options, with))
-            .buffered(SERIES_AT_ONCE)
-            .try_collect()
-            .await
+        let read = stream::iter(all).map(|with| Series::read(client, options, with));
+        let mut all: Vec<_> = read.buffered(SERIES_AT_ONCE).try_collect().await?;
+        let own = all.extract_if(.., |it| it.with.as_deref() == Some(client.name()));
+        let astray = own.flat_map(|it| it.periods).map(|it| it.times.end).max();
+        Ok((all, astray))
     }
 
     /// One for each series. Once a member has a series of its own, that for all leaves it out.
-    fn parts(&self, client: &Client, all: &[Series], end: SystemTime) -> Result<Vec<Part>, Error> {
-        let is_written =
-            |it: &Series| it.with == self.with || (self.with.is_none() && !it.periods.is_empty());
-        let apart = BTreeSet::from_iter(
-            all.iter().filter(|it| is_written(it)).filter_map(|it| it.with.clone()),
-        );
+    fn parts(
+        &self,
+        client: &Client,
+        all: &[Series],
+        astray: Option<SystemTime>,
+        end: SystemTime,
+    ) -> Result<Vec<Part>, Error> {
+        let is_asked =
+            |it: &&Series| it.with == self.with || (self.with.is_none() && !it.periods.is_empty());
+        let asked = || all.iter().filter(is_asked);
+        let apart = BTreeSet::from_iter(asked().filter_map(|it| it.with.clone()));
+        let is_again =
+            asked().flat_map(|it| it.known(&all[0])).any(|it| Some(it.times.end) == self.before);
         let part = |series: &Series| {
-            if !is_written(series) {
-                return Ok(Part { times: Vec::new(), new: None });
+            if !is_asked(&series) {
+                return Ok(Part { times: Vec::new(), new: Vec::new() });
             }
-            let has_it =
-                |it: &&Period| series.with.as_ref().is_some_and(|name| !it.except.contains(name));
-            let known = Vec::from_iter(all[0].periods.iter().filter(has_it).chain(&series.periods));
-            let (times, is_difference) =
-                (self.times(client, series, &known, end)?, self.posted.is_some());
-            let new = times.last().filter(|times| known.iter().all(|it| it.times != **times));
-            let except = if series.with.is_none() { apart.clone() } else { BTreeSet::new() };
-            let new = new.map(|it| Period {
-                times: it.clone(),
-                except,
-                is_difference,
-                is_written: false,
-            });
-            Ok(Part { times, new })
+            let known = series.known(&all[0]);
+            let times = self.times(client, &known, astray, end, is_again).map_err(|why| {
+                let with = series.with.as_ref().map(|name| format!("with {name} "));
+                Error::Period(with.unwrap_or_default() + &why)
+            })?;
+            // A member's series takes over its share of an interrupted period for all, so as to mark that share.
+            let saved =
+                || known.iter().copied().filter(|it| it.marked.is_some()).chain(&series.periods);
+            let period = |times: &Range<SystemTime>| Period {
+                times: times.clone(),
+                except: if series.with.is_none() { apart.clone() } else { BTreeSet::new() },
+                is_difference: self.posted.is_some(),
+                marked: None,
+            };
+            let new = times.iter().filter(|times| saved().all(|it| it.times != **times));
+            Ok(Part { new: new.map(period).collect(), times })
         };
         all.iter().map(part).collect()
     }
 
+    /// The periods to write of one series, or what is wrong with the one that is asked for.
     fn times(
         &self,
         client: &Client,
-        series: &Series,
         known: &[&Period],
+        astray: Option<SystemTime>,
         end: SystemTime,
-    ) -> Result<Vec<Range<SystemTime>>, Error> {
+        is_again: bool,
+    ) -> Result<Vec<Range<SystemTime>>, String> {
+        let last = known.iter().map(|it| it.times.end).max();
         if self.posted.is_some() {
-            return Ok(Vec::from([SystemTime::UNIX_EPOCH..end]));
+            let all_time = SystemTime::UNIX_EPOCH..end;
+            return match last
+                .filter(|last| end < *last && known.iter().all(|it| it.times != all_time))
+            {
+                Some(last) => {
+                    Err(format!("would end before the last one did, at {}", in_utc(last)))
+                }
+                None => Ok(Vec::from([all_time])),
+            };
         }
-        let founding = client.charter().chain().last().map(|first| first.begins().date());
-        let is_loaded = Some(origin::loaded_before(client.charter())) > founding;
-        let latest = known.iter().rfind(|it| it.is_difference);
-        if self.since.is_none() && latest.map_or(is_loaded && known.is_empty(), |it| !it.is_written)
-        {
-            let why = "could repeat payments from before a lost shard, so give the 835s that have been posted, or else its start";
-            return Err(Error::Period(why.into()));
-        }
+        let charter = client.charter();
+        let loaded = origin::loaded_before(charter);
         let is_older =
             |it: &Charter| it.level() < Level::THIRD && it.member_named(client.name()).is_some();
-        if self.since.is_none() && known.is_empty() && client.charter().chain().any(is_older) {
-            let why = "could repeat payments that an earlier release has reported, so give its start this once";
-            return Err(Error::Period(why.into()));
+        let older = charter.chain().any(is_older).then(|| level_since(charter, Level::THIRD));
+        if self.since.is_none() && !is_again {
+            let is_loaded =
+                Some(loaded) > charter.chain().last().map(|first| first.begins().date());
+            let latest = known.iter().rfind(|it| it.is_difference);
+            if latest.map_or(is_loaded && known.is_empty(), |it| it.marked.is_none()) {
+                return Err("could repeat payments from before a lost shard, so give the 835s that have been posted, or else its start".into());
+            }
+            if (older.is_some() && known.is_empty()) || astray > last {
+                return Err("could repeat payments that an earlier release has reported, so give its start this once".into());
+            }
         }
-        choose(known, self.since, end).map_err(|Period { times, .. }| {
-            let with = series.with.as_ref().map_or(String::new(), |name| format!(" with {name}"));
-            let [start, end] = [times.start, times.end].map(in_utc);
-            Error::Period(format!("partly overlaps an earlier one{with}, from {start} to {end}"))
+        let known_since = older.max(astray).unwrap_or(loaded).max(loaded);
+        choose(known, Asked { since: self.since, end, is_again, known_since }).map_err(|obstacle| {
+            let span = |it: Range<_>| format!("from {} to {}", in_utc(it.start), in_utc(it.end));
+            match obstacle {
+                Obstacle::Overlap(it) => format!("partly overlaps an earlier one, {}", span(it)),
+                Obstacle::Gap(it) => format!("would leave out the time {}", span(it)),
+                Obstacle::Difference => {
+                    "had only what differed from the posted 835s, so give those again".into()
+                }
+            }
         })
     }
 
@@ -205,7 +244,7 @@ async fn save(
     let work = |transaction: Transaction| async move {
         let is_current = Series::are_current(all, &transaction).await?;
         for (series, part) in all.iter().zip(parts).filter(|_| is_current) {
-            part.new.iter().for_each(|period| series.add(&transaction, period));
+            series.add(&transaction, &part.new);
         }
         Ok::<_, Error>(is_current)
     };
@@ -215,7 +254,7 @@ async fn save(
     }
 }
 
-/// Notes that the periods' file is on disk.
+/// Notes, in one transaction, that the periods' file is on disk.
 async fn mark(
     client: &Client,
     options: &Options,

@@ -1,13 +1,11 @@
 //! Remittances are made from the ledger's records, so either party can make them, and gets the same.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::SystemTime;
 
 use ledgerline_client::{Charter, Snapshot};
 use ledgerline_x12::{
     Address, Adjustment, Advice, Claim, Decision, Paid, Party, Posted, Remittance, Service,
-    written_account,
 };
 use sha2::{Digest, Sha256};
 
@@ -51,7 +49,7 @@ pub(super) async fn unposted(
     posted: Vec<Posted>,
 ) -> Result<Vec<Remitted>, Error> {
     let due = due(snapshot, SystemTime::UNIX_EPOCH..end, only, directory).await?;
-    let mut left = subtract(due, posted, snapshot.client())?;
+    let mut left = subtract(due, posted, snapshot.client(), directory)?;
     left.retain(|[payer, provider, _], _| only.is_none_or(|it| it == payer || it == provider));
     // No other 835 is of an empty period, so none has its trace number.
     Ok(write_all(left, end..end))
@@ -68,17 +66,13 @@ async fn due(
     let keep = |version: &Version, earlier: &[_], step| {
         Entry::new(version, earlier, step, charter, directory)
     };
-    let mut entries = Period::new(snapshot, period).decisions(only, &keep).await?;
-    tell_apart(&mut entries);
-    Ok(by_payee(entries))
+    Ok(by_payee(Period::new(snapshot, period).decisions(only, &keep).await?))
 }
 
 /// All that is kept of a claim until the 835 is written.
 struct Entry {
     at: SystemTime,
     id: ClaimId,
-    /// What its `CLP01` stands for, unless that is the claim's number.
-    reference: Option<String>,
     payer: Party,
     payee: Party,
     advice: Advice,
@@ -109,9 +103,6 @@ impl Entry {
             all.iter().filter(is_source).min_by_key(|it| it.mark.is_none()).unwrap_or(named)
         });
         let account = named.and_then(|it| account(it));
-        let mut oldest_first = earlier.iter().rev().chain([&version.claim]).map(|it| &it.record);
-        let first_named = oldest_first.find(|it| account.is_some() && self::account(it) == account);
-        let reference = first_named.and_then(|it| it.reference.clone());
         // A claim that has been loaded from another consortium bears the time of its loading.
         let first = earlier.last().unwrap_or(&version.claim).at;
         let (id, billed) =
@@ -124,22 +115,7 @@ impl Entry {
             parties::payee(&id.provider, addressed.as_ref().map(|it| &it.provider), directory);
         let advice = advice(version, sent, step, billed);
         let advice = Advice { account: account.unwrap_or(advice.account), ..advice };
-        Entry { at: step.at, id, reference, payer, payee, advice }
-    }
-}
-
-/// Two claims that [were not told apart](crate::accounts::numbers) when they came may have one number. Each of those is given
-/// its own instead.
-fn tell_apart(entries: &mut [Entry]) {
-    let number = |Entry { id, payee, advice, .. }: &Entry| {
-        [&id.payer, &id.provider, &payee.id, &written_account(&advice.account)].map(String::clone)
-    };
-    let mut references = BTreeMap::<_, BTreeSet<_>>::new();
-    for entry in entries.iter() {
-        references.entry(number(entry)).or_default().extend(entry.reference.clone());
-    }
-    for entry in entries.iter_mut().filter(|entry| references[&number(entry)].len() > 1) {
-        entry.advice.account = entry.id.id.to_string();
+        Entry { at: step.at, id, payer, payee, advice }
     }
 }
 

@@ -99,6 +99,7 @@ pub fn problem(error: Error) -> Problem {
         Error::Refused(_)
         | Error::Flawed(_)
         | Error::OthersRemittance
+        | Error::UnclearRemittance(_)
         | Error::Period(_)
         | Error::Lines
         | Error::NoAccount

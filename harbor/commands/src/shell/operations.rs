@@ -55,7 +55,7 @@ pub fn advised(error: Error) -> anyhow::Error {
         }
         Error::Period(_) => (
             Exit::Other,
-            "--since gives its start. With no --since or --before it writes what is new. An earlier period's --before alone writes that one again.",
+            "--since gives its start. With no --since or --before it writes what is new. An earlier file's end as --before writes that one again.",
         ),
         Error::Ambiguous => (Exit::Conflict, "Name it in one way only."),
         Error::Superseded | Error::Reverted => (

@@ -1,7 +1,8 @@
 //! `ledgerline x12`: 837 files in, and 999 and 835 files out.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File, Metadata};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -59,7 +60,7 @@ struct Remitting {
     /// When the period begins: 2030-01-31, in UTC, or 2030-01-31T09:30:00Z. By default, where the one before ended.
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<SystemTime>,
-    /// When it ends. By default, now. Give an earlier period's end to write its 835 again.
+    /// When it ends. By default, now. Give an earlier file's end to write its 835 again.
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     before: Option<SystemTime>,
     /// Only the claims between you and this member.
@@ -240,13 +241,40 @@ fn conclude(
     if problems.is_empty() { Ok(()) } else { Err(failure.advise(advice).into()) }
 }
 
+/// Tells one state of a file from another, if it has anything to lose.
+fn contents(found: &Metadata) -> Option<(u64, i64, i64)> {
+    (found.is_file() && found.len() > 0).then(|| (found.len(), found.mtime(), found.mtime_nsec()))
+}
+
+fn is_taken(file: &Path) -> String {
+    format!(
+        "{} may hold an 835 that has not been posted, so give the next one another name",
+        file.display()
+    )
+}
+
+/// Keeps other runs from writing the `file` while the result lives, and refuses it if one has since it was `seen`.
+fn reserve(file: &Path, seen: Option<&Metadata>) -> anyhow::Result<Option<File>> {
+    if seen.is_some_and(|it| !it.is_file()) {
+        return Ok(None);
+    }
+    let opened = File::options().append(true).create(true).mode(0o600).open(file);
+    let locked = opened.and_then(|it| it.lock().and_then(|()| Ok((contents(&it.metadata()?), it))));
+    let (now, locked) = locked.with_context(|| format!("cannot write {}", file.display()))?;
+    ensure!(now.is_none() || now == seen.and_then(contents), is_taken(file));
+    Ok(Some(locked))
+}
+
 async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
     let Remitting { file, since, before, with, directory, posted: paths } = arguments;
+    let seen = fs::metadata(&file).ok();
     // The last period is in no later file.
     let is_next = since.is_none() && before.is_none() && paths.is_empty();
+    ensure!(!is_next || seen.as_ref().and_then(contents).is_none(), is_taken(&file));
     ensure!(
-        !(is_next && fs::metadata(&file).is_ok_and(|it| it.is_file() && it.len() > 0)),
-        "{} may hold an 835 that has not been posted, so give the next one another name",
+        !(seen.as_ref().is_some_and(Metadata::is_file)
+            && is_same_file(&file, Path::new("/dev/stdout"))),
+        "this command's own output would overwrite the 835 in {}",
         file.display()
     );
     let mut posted = Vec::new();
@@ -267,6 +295,7 @@ async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
     let posted = (!paths.is_empty()).then_some(posted);
     let remit = Remit { since, before, with, directory, posted };
     let keep = |all: &[Remitted]| {
+        let _reserved = reserve(&file, seen.as_ref())?;
         write_through(&file, String::from_iter(all.iter().map(|it| it.text.as_str())))
     };
     let written = remit.write(&member.client, member.options(), keep).await;
@@ -288,5 +317,9 @@ async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
         say("It has no NPI or payer id. If your billing system needs them, give --directory.")?;
     }
     let (written, file) = (count(all.len() as u64, "remittance"), file.display());
-    Ok(say(format!("Wrote {written} to {file}. To write the same again, give --before {next}."))?)
+    let posted = if paths.is_empty() { "" } else { "the same --posted and " };
+    let with = remit.with.map_or(String::new(), |name| format!("--with {name} "));
+    Ok(say(format!(
+        "Wrote {written} to {file}. To write the same again, give {posted}{with}--before {next}."
+    ))?)
 }
