@@ -40,7 +40,7 @@ pub use other_plans::{EarlierPlan, EarlierPlans};
 pub use posted::{NotPosted, Posted};
 pub use remainder::{Remainder, Stated};
 pub use remarks::{CONDITION_CODES, Codes, Effect, Findings, Remark, VALUE_CODES};
-pub use remittance::{Adjustment, Advice, Decision, Paid, Remittance, written_account};
+pub use remittance::{Adjustment, Advice, Advised, Decision, Paid, Remittance, written_account};
 use segment::Segment;
 pub use stay::share_a_night;
 pub use writer::{Address, is_plain};

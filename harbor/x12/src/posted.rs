@@ -202,7 +202,7 @@ mod tests {
         let names = ["mercy-hospital-north", "mercy-hospital-south"];
         let (payer, payee, trace, advices) = Default::default();
         let [from, to] = ["m0", names[0]].map(Address::agreed);
-        let text = Remittance { payer, payee, trace, advices }.write(
+        let text = Remittance { payer, payee, trace, advices }.advised().write(
             &from,
             &to,
             SystemTime::UNIX_EPOCH,
@@ -220,7 +220,12 @@ mod tests {
         ];
         let file = crate::read(samples.concat().as_bytes()).unwrap();
         let write = |it: &Remittance| {
-            it.write(&Address::agreed("m0"), &Address::agreed("m7"), SystemTime::UNIX_EPOCH, 1)
+            it.clone().advised().write(
+                &Address::agreed("m0"),
+                &Address::agreed("m7"),
+                SystemTime::UNIX_EPOCH,
+                1,
+            )
         };
         for found in file.iter().flat_map(|it| it.sets()).flat_map(|it| &it.claims) {
             let claim = found.claim.as_ref().unwrap();

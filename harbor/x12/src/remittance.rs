@@ -32,12 +32,12 @@ const NO_TAX_ID: &str = "000000000";
 
 /// All that one insurer has to tell one hospital.
 #[derive(Clone, Debug)]
-pub struct Remittance {
+pub struct Remittance<A = Advice> {
     pub payer: Party,
     pub payee: Party,
     /// Names the payment. The same remittance must always have the same one.
     pub trace: String,
-    pub advices: Vec<Advice>,
+    pub advices: Vec<A>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +70,23 @@ pub struct Advice {
     pub services: Vec<Paid>,
     /// What the hospital has given back of their payments. It does not say for which line.
     pub refunded: u32,
+}
+
+/// An [`Advice`] as an 835 has it, which takes far less memory.
+#[derive(Clone, Debug)]
+pub struct Advised {
+    decision: Decision,
+    paid: i64,
+    segments: Body,
+}
+
+impl From<Advice> for Advised {
+    fn from(advice: Advice) -> Advised {
+        let mut segments = Body::default();
+        advise(&advice, &mut segments);
+        segments.shrink();
+        Advised { decision: advice.decision, paid: advice.paid(), segments }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -128,13 +145,25 @@ impl Advice {
 }
 
 impl Remittance {
+    pub fn advised(self) -> Remittance<Advised> {
+        let Remittance { payer, payee, trace, advices } = self;
+        Remittance {
+            payer,
+            payee,
+            trace,
+            advices: advices.into_iter().map(Advised::from).collect(),
+        }
+    }
+}
+
+impl Remittance<Advised> {
     /// What the insurer has paid, in cents. What the hospital has returned is not taken off.
     pub fn total(&self) -> i64 {
         self.sum(Decision::Processed)
     }
 
     fn sum(&self, decision: Decision) -> i64 {
-        self.advices.iter().filter(|it| it.decision == decision).map(Advice::paid).sum()
+        self.advices.iter().filter(|it| it.decision == decision).map(|it| it.paid).sum()
     }
 
     /// An interchange of its own.
@@ -160,7 +189,7 @@ impl Remittance {
         self.name_parties(&mut body);
         refer("PQ", &to.id, &mut body);
         body.add(&["LX", "1"]);
-        self.advices.iter().for_each(|advice| advise(advice, &mut body));
+        self.advices.iter().for_each(|advice| body.append(&advice.segments));
 
         // An "authorized return" offsets the reversals, so that they are not taken from this payment too.
         let returned = self.sum(Decision::Reversal) - self.sum(Decision::Corrected);

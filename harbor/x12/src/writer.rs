@@ -46,7 +46,7 @@ pub(crate) fn fitted(text: &str, fewest: usize, most: usize, otherwise: &str) ->
 }
 
 /// The segments of one set, between its header and its trailer.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Body {
     text: String,
     segments: usize,
@@ -59,6 +59,15 @@ impl Body {
         writeln!(self.text, "{}{TERMINATOR}", text.trim_end_matches(ELEMENT))
             .expect("a string takes anything");
         self.segments += 1;
+    }
+
+    pub fn append(&mut self, more: &Body) {
+        self.text += &more.text;
+        self.segments += more.segments;
+    }
+
+    pub fn shrink(&mut self) {
+        self.text.shrink_to_fit();
     }
 }
 
@@ -97,8 +106,8 @@ impl Envelope<'_> {
         let guide = if set == "999" { format!("*{version}") } else { String::new() };
         for (body, place) in sets.into_iter().zip(1..) {
             let segments = body.segments + 2;
-            text +=
-                &format!("ST*{set}*{place:04}{guide}~\n{}SE*{segments}*{place:04}~\n", body.text);
+            write!(text, "ST*{set}*{place:04}{guide}~\n{}SE*{segments}*{place:04}~\n", body.text)
+                .expect("a string takes anything");
         }
         text + &format!("GE*{count}*{number}~\nIEA*1*{number:09}~\n")
     }

@@ -65,7 +65,7 @@ fn remit(claim: Claim) -> String {
         trace: "1".into(),
         advices: vec![advice],
     };
-    remittance.write(&address, &address, SystemTime::UNIX_EPOCH, 1)
+    remittance.advised().write(&address, &address, SystemTime::UNIX_EPOCH, 1)
 }
 
 /// One segment to a line, and as many in each set as its trailer says.

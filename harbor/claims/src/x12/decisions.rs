@@ -39,8 +39,8 @@ pub(super) struct Step {
     pub refunded: Cents,
 }
 
-/// Makes what is to be kept of a step, from its claim and those that this has replaced, newest first.
-type Keep<'a, T> = &'a (dyn Fn(&Version, &[Dated<Claim>], Step) -> T + Sync);
+/// Takes a step, once, with its claim and those that this has replaced, newest first.
+type Keep<'a> = &'a (dyn Fn(&Version, &[Dated<Claim>], Step) + Sync);
 
 pub(super) struct Period {
     times: Range<SystemTime>,
@@ -54,11 +54,7 @@ impl Period {
     }
 
     /// In no order. A claim that is approved has to wait until it is paid.
-    pub async fn decisions<T>(
-        &self,
-        only: Option<&str>,
-        keep: Keep<'_, T>,
-    ) -> Result<Vec<T>, Error> {
+    pub async fn decisions(&self, only: Option<&str>, keep: Keep<'_>) -> Result<(), Error> {
         let client = self.sealed.snapshot().client().clone();
         let mut contracts = contracts(&client);
         contracts.retain(|it| is_party(only, it));
@@ -71,22 +67,22 @@ impl Period {
         let all = all.chain((since < self.times.end).then_some(refunds));
         let found =
             stream::iter(all).map(|(listing, decision)| self.find(listing, decision, only, keep));
-        found.buffer_unordered(LISTINGS_AT_ONCE).try_concat().await
+        found.buffer_unordered(LISTINGS_AT_ONCE).try_collect().await
     }
 
-    async fn find<T>(
+    async fn find(
         &self,
         mut listing: Listing,
         decision: Decision,
         only: Option<&str>,
-        keep: Keep<'_, T>,
-    ) -> Result<Vec<T>, Error> {
-        let (mut found, mut seen) = (Vec::new(), BTreeSet::new());
+        keep: Keep<'_>,
+    ) -> Result<(), Error> {
+        let mut seen = BTreeSet::new();
         loop {
             let page = self.sealed.take(&mut listing, PAGE).await?;
             let read = async |id| {
                 let id = &id;
-                self.sealed.read(|it| async move { self.kept(&it, id, decision, keep).await }).await
+                self.sealed.read(|it| async move { self.keep(&it, id, decision, keep).await }).await
             };
             let (snapshot, mut ids) = (self.sealed.snapshot(), Vec::new());
             for listed in &page {
@@ -97,30 +93,28 @@ impl Period {
                 decision != Decision::Corrected
                     || (is_party(only, &id.contract()) && seen.insert(id.claim_key()))
             });
-            found.extend(
-                stream::iter(ids).map(read).buffer_unordered(READS_AT_ONCE).try_concat().await?,
-            );
+            stream::iter(ids).map(read).buffer_unordered(READS_AT_ONCE).try_collect::<()>().await?;
             if page.len() < PAGE {
-                return Ok(found);
+                return Ok(());
             }
         }
     }
 
-    async fn kept<T>(
+    async fn keep(
         &self,
         snapshot: &Snapshot,
         id: &ClaimId,
         decision: Decision,
-        keep: Keep<'_, T>,
-    ) -> Result<Vec<T>, Error> {
+        keep: Keep<'_>,
+    ) -> Result<(), Error> {
         let id = id.stored(snapshot.vault()).await?;
         if decision == Decision::Reversal && !was_advised(snapshot, &id).await? {
-            return Ok(Vec::new());
+            return Ok(());
         }
         let version = Version::read(snapshot, id.clone()).await?;
         let steps = self.steps(snapshot, &id, &version, decision).await?;
         if steps.is_empty() {
-            return Ok(Vec::new());
+            return Ok(());
         }
         version.require_remittable()?;
         let earlier = match version.claim.record.replaces {
@@ -128,7 +122,8 @@ impl Period {
             None => Vec::new(),
         };
         earlier.iter().try_for_each(|it| it.record.require_not_lost())?;
-        Ok(steps.into_iter().map(|step| keep(&version, &earlier, step)).collect())
+        steps.into_iter().for_each(|step| keep(&version, &earlier, step));
+        Ok(())
     }
 
     /// Those of one kind that the stored claim `id` has in the period.

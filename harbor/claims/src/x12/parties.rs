@@ -48,11 +48,8 @@ pub(super) fn stands_for(party: &Party, member: &str, directory: &Directory) -> 
 }
 
 /// One 835 is of many claims, of which only some may give a party's address.
-pub(super) fn prefer_fuller(party: &mut Party, other: Party) {
-    let fullness = |it: &Party| (it.address != Postal::default(), it.position > 0);
-    if fullness(&other) > fullness(party) {
-        *party = other;
-    }
+pub(super) fn fullness(party: &Party) -> (bool, bool) {
+    (party.address != Postal::default(), party.position > 0)
 }
 
 /// The id that the directory's `members` list for it, if they list just one.

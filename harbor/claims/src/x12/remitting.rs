@@ -1,12 +1,15 @@
 //! Remittances are made from the ledger's records, so either party can make them, and gets the same.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::SystemTime;
 
-use ledgerline_client::{Charter, Snapshot};
+use ledgerline_client::{Charter, Key, Snapshot};
 use ledgerline_x12::{
-    Address, Adjustment, Advice, Claim, Decision, Paid, Party, Posted, Remittance, Service,
+    Address, Adjustment, Advice, Advised, Claim, Decision, Paid, Party, Posted, Remittance, Service,
 };
+use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
 use super::decisions::{Period, Step};
@@ -16,7 +19,7 @@ use crate::accounts::numbers::account;
 use crate::documents::x12::shown_by;
 use crate::history::refunds::second_level;
 use crate::store::origin;
-use crate::{ClaimId, ContractId, Dated, Day, Directory, Error, Line, Reason, Version};
+use crate::{Cents, ClaimId, ContractId, Dated, Day, Directory, Error, Line, Reason, Version};
 
 /// An 835, and what it comes to.
 #[derive(Clone, Debug)]
@@ -52,24 +55,45 @@ pub(super) async fn unposted(
     let mut left = subtract(due, posted, snapshot.client(), directory)?;
     left.retain(|[payer, provider, _], _| only.is_none_or(|it| it == payer || it == provider));
     // No other 835 is of an empty period, so none has its trace number.
-    Ok(write_all(left, end..end))
+    Ok(write_all(left.into_iter().map(|(key, it)| (key, it.advised())).collect(), end..end))
 }
 
-async fn due(
+async fn due<A: From<Advice> + Send>(
     snapshot: &Snapshot,
     period: Range<SystemTime>,
     only: Option<&str>,
     directory: &Directory,
-) -> Result<Due, Error> {
+) -> Result<Due<A>, Error> {
     snapshot.client().governing_charter().await?;
     let charter = snapshot.client().charter();
+    let all = Mutex::new(BTreeMap::new());
     let keep = |version: &Version, earlier: &[_], step| {
-        Entry::new(version, earlier, step, charter, directory)
+        Entry::new(version, earlier, step, charter, directory).add_to(&mut all.lock())
     };
-    Ok(by_payee(Period::new(snapshot, period).decisions(only, &keep).await?))
+    Period::new(snapshot, period).decisions(only, &keep).await?;
+    Ok(all.into_inner().into_iter().map(|(key, it)| (key, it.into_remittance())).collect())
 }
 
-/// All that is kept of a claim until the 835 is written.
+/// An advice's place in its 835: by its time, its claim, what had been refunded, and whether it is a reversal.
+type Place = (SystemTime, Key, Cents, bool);
+
+/// All that is kept of an 835 until it is written. Its advices come in any order.
+struct Draft<A> {
+    /// Its payer and its payee, each as the first advice gives it that gives it most fully.
+    parties: [(Place, Party); 2],
+    advices: Vec<(Place, A)>,
+}
+
+impl<A> Draft<A> {
+    fn into_remittance(mut self) -> Remittance<A> {
+        let [(_, payer), (_, payee)] = self.parties;
+        self.advices.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+        let advices = self.advices.into_iter().map(|it| it.1).collect();
+        Remittance { payer, payee, trace: String::new(), advices }
+    }
+}
+
+/// One advice, and whom it is between.
 struct Entry {
     at: SystemTime,
     id: ClaimId,
@@ -117,32 +141,27 @@ impl Entry {
         let advice = Advice { account: account.unwrap_or(advice.account), ..advice };
         Entry { at: step.at, id, payer, payee, advice }
     }
-}
 
-fn by_payee(mut entries: Vec<Entry>) -> Due {
-    let is_reversal = |entry: &Entry| entry.advice.decision == Decision::Reversal;
-    entries.sort_by_cached_key(|entry| {
-        (entry.at, entry.id.claim_key(), entry.advice.refunded, is_reversal(entry))
-    });
-    let mut all = Due::new();
-    for Entry { id, payer, payee, advice, .. } in entries {
+    fn add_to<A: From<Advice>>(self, all: &mut BTreeMap<[String; 3], Draft<A>>) {
+        let Entry { at, id, payer, payee, advice } = self;
+        let place = (at, id.claim_key(), advice.refunded, advice.decision == Decision::Reversal);
         let key = [id.payer, id.provider, payee.id.clone()];
-        let new = || Remittance {
-            payer: payer.clone(),
-            payee: payee.clone(),
-            trace: String::new(),
-            advices: Vec::new(),
-        };
-        let remittance = all.entry(key).or_insert_with(new);
-        parties::prefer_fuller(&mut remittance.payer, payer);
-        parties::prefer_fuller(&mut remittance.payee, payee);
-        remittance.advices.push(advice);
+        let given = [payer, payee].map(|it| (place.clone(), it));
+        let draft =
+            all.entry(key).or_insert_with(|| Draft { parties: given.clone(), advices: Vec::new() });
+        for (kept, given) in draft.parties.iter_mut().zip(given) {
+            let [old, new] =
+                [&*kept, &given].map(|(place, it)| (parties::fullness(it), Reverse(place)));
+            if new > old {
+                *kept = given;
+            }
+        }
+        draft.advices.push((place, advice.into()));
     }
-    all
 }
 
-fn write_all(all: Due, period: Range<SystemTime>) -> Vec<Remitted> {
-    let write = |([payer, provider, payee], mut remittance): ([String; 3], Remittance)| {
+fn write_all(all: Due<Advised>, period: Range<SystemTime>) -> Vec<Remitted> {
+    let write = |([payer, provider, payee], mut remittance): ([String; 3], Remittance<Advised>)| {
         let [start, end] = [period.start, period.end].map(humantime::format_rfc3339);
         let digest = Sha256::digest(format!("{payer}/{provider}/{payee}/{start}/{end}"));
         remittance.trace = hex::encode_upper(&digest[..10]);

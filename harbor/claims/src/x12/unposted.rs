@@ -11,7 +11,7 @@ use crate::store::listing::{contracts, is_insurer};
 use crate::{ContractId, Directory, Error};
 
 /// 835s, by their insurer, hospital and payee's id.
-pub(super) type Due = BTreeMap<[String; 3], Remittance>;
+pub(super) type Due<A = Advice> = BTreeMap<[String; 3], Remittance<A>>;
 
 /// Takes what has been `posted` out of what is `due` for all time, and reverses what is posted and not due.
 pub(super) fn subtract(
