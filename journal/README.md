@@ -189,7 +189,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Timing every way in](ways-in-timed.md): a command's start, and three costs for each item
 - [Python over the one client](python.md)
 - [Lines, denials, corrections and voids](a-claims-life.md)
-- [Reading and writing X12](x12.md)
+- [Reading and writing X12](x12.md), and [what an 835 may rest on](one-835.md)
 - [Laying Harbor out as a stack](harbor-stack.md)
 - [A mirror that is of one moment](sql-mirror.md)
 - [Any table in SQL](any-table-in-sql.md)
