@@ -642,3 +642,4 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [996. A claim was paid under one `CLP01` and reversed under another](996-clp01-depends-on-the-period.md)
 - [997. `--posted` refused the 835s of members whose names begin alike](997-posted-835s-of-long-names.md)
 - [998. The 835 after a reload said that a partly refunded payment was $0](998-difference-misstates-bpr02.md)
+- [999. `x12 remit` took 5 KB of memory for each claim of its period](999-remit-memory.md)
