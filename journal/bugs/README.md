@@ -643,3 +643,14 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [997. `--posted` refused the 835s of members whose names begin alike](997-posted-835s-of-long-names.md)
 - [998. The 835 after a reload said that a partly refunded payment was $0](998-difference-misstates-bpr02.md)
 - [999. `x12 remit` took 5 KB of memory for each claim of its period](999-remit-memory.md)
+- [1020. A listed child in the subscriber's loop was billed as her parent](1020-child-sent-as-the-subscriber.md)
+- [1021. A twin's claim was filed under her sister](1021-twins-with-one-first-name.md)
+- [1022. After a reload, a lost 837 was called saved because a namesake had taken its number](1022-resent-837-taken-for-its-namesake.md)
+- [1023. An offer that was remade after a reload started on the day of the reload](1023-remade-offer-starts-too-late.md)
+- [1024. A fee with a modifier, or in lower case, was accepted and never applied](1024-fee-that-never-applies.md)
+- [1025. Enrolling again with only the same `--until` took the deductible twice](1025-only-until-doubles-the-deductible.md)
+- [1026. A large run at the credit limit paid newer claims before the oldest](1026-large-run-pays-newer-claims.md)
+- [1027. A Bundle that cancelled a primary and then its secondary was denied](1027-bundle-cancels-primary-first.md)
+- [1028. A secondary 837 that copied the 835 of a refunded primary was rejected](1028-secondary-after-a-refund.md)
+- [1029. A correction got new care paid by an insurer that was running off](1029-new-care-while-running-off.md)
+- [1030. Three refusals did not name their cause](1030-refusals-of-fees-and-totals.md)

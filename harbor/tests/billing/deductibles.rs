@@ -50,6 +50,19 @@ fn an_enrolment_that_is_given_again_keeps_what_has_been_met() {
     assert_eq!(owes(&desk, 6, 900, day), 50);
 }
 
+#[test]
+fn an_enrolment_that_is_given_again_with_only_its_last_day_keeps_what_has_been_met() {
+    let desk = Desk::open();
+    let again = "claim enrol r0 W1001 --until 2999-12-31 --deductible 500";
+    desk.said(&format!("{again} --from 2025-01-01"));
+    assert_eq!(owes(&desk, 1, 300, "2025-06-01"), 300);
+    for (id, dollars, owed) in [(2, 150, 150), (3, 900, 50)] {
+        desk.said(again);
+        let today = Day::of(std::time::SystemTime::now()).to_string();
+        assert_eq!(owes(&desk, id, dollars, &today), owed);
+    }
+}
+
 /// Leaves the plan's record as an earlier release would, with no note of any ruling, and perhaps not its `whole`.
 /// Then runs the upgrade.
 async fn forget_what_was_met(desk: &Desk, whole: bool) {

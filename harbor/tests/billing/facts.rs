@@ -20,7 +20,7 @@ fn an_837_has_one_payee_one_patient_and_no_plan_twice_by_its_directory() {
     let her = json!({ "region": "r0", "id": "W1001" });
     desk.list(json!({
         "members": { "1234567893": "m7", "1000000004": "m7", "1245319599": "m6", "60054": "m0", "60055": "m0" },
-        "patients": { "W1001|2027-01-01|BABY": her, "m0|W1001-02": her },
+        "patients": { "W1001|2027-01-01|BABY|LOVELL|": her, "m0|W1001-02": her },
     }));
     let plain = |account: &str| file(account, &[&scan(account, 1, "", 1000)]);
     for (id, expected) in [("", "submitted"), ("1000000004", "submitted"), ("1245319599", "NM1*87")]

@@ -394,3 +394,29 @@ fn fhir_nor_by_a_second_copy_of_that_void_though_a_true_void_still_takes_it() {
     desk.submit("fhir", format!("{file}{withdrawn}"));
     assert_eq!(desk.latest(&claim)["stage"], "voided");
 }
+
+#[test]
+fn x12_twins_are_told_apart_in_their_claims_and_their_835_and_in_either_loop() {
+    let desk = Desk::open();
+    let as_self = |account: &str, twin: &str| {
+        let sent = file(account, &[&scan(account, 1, "", 100)]);
+        sent.replace("LOVELL*ADA**", &format!("LOVELL*MARIA*{twin}*"))
+            .replace("19561210", "20150301")
+    };
+    let mut patients = json!({});
+    for twin in ["JOSE", "LUISA"] {
+        desk.said(&format!("claim enrol r0 {twin}"));
+        let key = format!("W1001|2015-03-01|MARIA {twin}");
+        if twin == "LUISA" {
+            let results = desk.submit("x12", as_self(twin, twin));
+            assert!(results[0]["reason"].to_string().contains(&key), "{results:?}");
+        }
+        patients[key] = json!({ "region": "r0", "id": twin });
+        desk.list(json!({ "patients": patients }));
+        let claim = desk.bill("x12", as_self(twin, twin));
+        assert!(claim.starts_with(&format!("claim/r0/{twin}/")), "{claim}");
+        desk.settle(&claim);
+    }
+    let named = desk.remitted("NM1*QC").concat();
+    assert!(named.contains("MARIA*JOSE*") && named.contains("MARIA*LUISA*"), "{named}");
+}

@@ -13,6 +13,7 @@ mod drawn;
 mod duplicates;
 mod exports;
 mod facts;
+mod fees;
 mod filing;
 mod hang_ups;
 mod keyrings;

@@ -190,3 +190,28 @@ async fn also_if_it_was_paid_after_the_level_was_raised() {
     assert_eq!(before, "A7");
     assert_eq!(after, "A7", "bug 352: it goes by its number");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_may_have_been_lost_is_not_made_again_from_the_day_of_the_reload() {
+    let new = open_for_loading().await;
+    let founded = new.cluster.client(0).await.charter().chain().last().unwrap().terms().clone();
+    let old = Desk::open_under(&Plan { tables: founded.tables.clone(), ..harbor_plan(1, 8) });
+    old.back_up_through("coverage/r0/W1001");
+    let export = old.said("backup export backups");
+    load(
+        &new,
+        export.lines().map(|it| it.parse::<Value>().unwrap()).filter(|it| it["key"].is_string()),
+    );
+    amend(&new.cluster, |terms| terms.tables = founded.tables.clone()).await;
+    let (offer, enrol) = ("claim contract m7 73721=900", "claim enrol r0 W1001 --deductible 50");
+    for words in [offer, enrol] {
+        new.refuses(words, "must state its first day");
+    }
+    new.said("claim enrol r0 bob");
+    new.said(&format!("{enrol} --from 2026-01-01"));
+    new.upgrade();
+    new.said(enrol);
+    new.refuses(offer, "must state its first day");
+    new.said(&format!("{offer} --from 2026-01-01"));
+    new.said(offer);
+}

@@ -1,9 +1,11 @@
 //! What a ruling leaves to the patient is one amount, wherever it is told.
 
+use ledgerline_harbor::Day;
 use serde_json::json;
 
 use super::desk::{CLAIM, Desk};
 use crate::common::changes::amend;
+use crate::common::tools::succeed;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_insurer_that_is_running_off_makes_no_link() {
@@ -62,4 +64,32 @@ fn a_line_that_is_denied_as_the_patients_is_owed_everywhere_and_is_left_to_the_n
         desk.gateway("m1").post("/harbor/adjudicate", &asked)["result"],
         json!({ "approved": false, "insurer_owes_cents": 0, "patient_owes_cents": 42_000, "patient_denied_cents": 42_000 })
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_correction_brings_new_care_to_an_insurer_that_is_running_off() {
+    let desk = Desk::open();
+    let claim = |id: u8| format!("claim/r0/W1001/m7/m0/{id}");
+    let correct =
+        |id: u8, words: &str| format!("claim correct {} {} {words} --as m7", claim(id), id + 1);
+    desk.said(&format!("claim submit {} --line 99213=180,1,2025-06-01 --as m7", claim(1)));
+    amend(&desk.cluster, |terms| terms.running_off.push("m0".into())).await;
+    let today = Day::of(std::time::SystemTime::now());
+    desk.refuses(&correct(1, &format!("--line 99213=180,1,{today}")), "adds care on");
+    desk.said(&correct(1, "--line 73721=1850,1,2025-06-02"));
+    desk.refuses(&correct(2, "--line 73721=1850 --reference OTHER"), "keeps neither");
+
+    // The hospital's own software may send it all the same.
+    let (old, new) =
+        (|table| claim(2).replace("claim", table), |table| claim(3).replace("claim", table));
+    let fields = "procedures=73721 units=1000 charges=185000 offer=1 replaces=2 revision=2 place=1";
+    let record = format!("{fields}\n{}", json!({ "lines": [[[], today]] }));
+    let writes = [
+        ["create", &old("void"), "returned=0 replaced_by=3"],
+        ["put", &old("status"), "stage=voided"],
+        ["create", &new("claim"), &record],
+        ["create", &new("status"), "stage=submitted"],
+    ];
+    succeed(desk.command("txn --as m7").args(writes.concat()));
+    desk.refuses(&format!("claim adjudicate {}", claim(3)), "m0 is running off");
 }

@@ -47,3 +47,32 @@ async fn at_its_credit_limit_a_run_pays_the_claims_that_were_submitted_first() {
     let stages = Vec::from_iter(claims.iter().map(|it| desk.latest(it)["stage"].clone()));
     assert_eq!(stages, [["paid"; 3], ["approved"; 3]].concat());
 }
+
+/// A `limit` cuts a run's listing as its sweeps do.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_leaves_room_for_older_claims_that_it_has_not_reached() {
+    let desk = Desk::open();
+    let claims = Vec::from_iter((1..=5).map(|id| format!("claim/r0/W1001/m7/m0/{}", 10 - id)));
+    for (day, (claim, dollars)) in claims.iter().zip([100, 400, 150, 100, 50]).enumerate() {
+        desk.said(&format!("claim submit {claim} --line 73721={dollars},1,2025-01-1{day} --as m7"));
+    }
+    for claim in claims.iter().rev() {
+        desk.said(&format!("claim adjudicate {claim}"));
+    }
+    let spend = |transaction: &Transaction| {
+        transaction.add("account/m0", 30_000 - 100_000_000_000);
+        transaction.add("account/m1", 100_000_000_000 - 30_000);
+    };
+    let insurer = desk.cluster.client(0).await;
+    write(&insurer, spend).await.unwrap();
+    let mut run = Run { limit: Some(2), ..Run::new(Task::Pay) };
+    loop {
+        let options = Options { timeout: PATIENCE, ..Options::default() };
+        run.after = run.clone().save(&insurer, options, |_| true).await.unwrap().next;
+        if run.after.is_none() {
+            break;
+        }
+    }
+    let stages = Vec::from_iter(claims.iter().map(|it| desk.latest(it)["stage"].clone()));
+    assert_eq!(stages, ["paid", "approved", "paid", "approved", "paid"]);
+}

@@ -182,3 +182,27 @@ fn a_lost_payment_that_is_made_again_is_remitted_once() {
         new.refuses("x12 remit out --posted spoilt --as m7", why);
     }
 }
+
+/// A stay and its physicians' claim share a `CLM01`, so their order gave them their numbers.
+#[test]
+fn lost_namesakes_are_all_billed_again_in_either_order() {
+    let stay = "CLM*A*4500***11:A:1**A*Y*Y~DTP*434*RD8*20270101-20270104~LX*1~SV2*0120**4500*DA*3";
+    let stay = file("B1", &[stay]).replace("005010X222A1", "005010X223A2");
+    let (old, visit) = (Desk::open(), file("B2", &[&scan("A", 1, "", 200)]));
+    let stays_key = old.bill("x12", &stay);
+    let stays_notes = exported(&old, &["request"], "status/");
+    let visits_key = old.bill("x12", &visit);
+    old.said("claim contract m5 99213=1");
+    let all_notes = exported(&old, &["request"], "contract/m0/m5");
+    for (notes, keys) in
+        [(stays_notes, [&stays_key, &visits_key]), (all_notes, [&visits_key, &stays_key])]
+    {
+        let new = loaded_with(&old, &notes);
+        for result in ["submitted", "repeated"] {
+            for (file, key) in [&visit, &stay].into_iter().zip(keys) {
+                let said = &new.submit("x12", file)[0];
+                assert_eq!([&said["result"], &said["claim"]], [result, key], "{said}");
+            }
+        }
+    }
+}

@@ -1,8 +1,11 @@
 //! Claims that another plan has ruled on first.
 
+use ledgerline_client::{Options, Transaction};
+use ledgerline_harbor::{ClaimId, Operation, Void};
 use serde_json::{Value, json};
 
 use super::desk::{CLAIM, Desk, file, resource};
+use crate::common::PATIENCE;
 use crate::common::tools::{repository, succeed, tool};
 
 #[test]
@@ -583,4 +586,70 @@ fn a_share_with_no_line_and_no_reason_is_a_doubt_beside_a_line_that_is_not_cover
         assert_eq!(said.contains("in doubt: $150.00 counts as left"), is_in_doubt, "{said}");
         assert_eq!(doubts_more_than_its_day(&desk, &claim), is_in_doubt);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_bundle_cancels_a_primary_and_then_its_secondary() {
+    let desk = with_a_second_plan();
+    desk.said("claim enrol r0 W1001 --coinsurance 20 --from 2027-01-01");
+    let primary = resource("A", 1850);
+    let first = desk.bill("fhir", &primary);
+    desk.settle(&first);
+    let mut secondary = to_the_second_plan("A-2", "#r");
+    let mut response: Value = desk.said(&format!("fhir show {first}")).parse().unwrap();
+    response["id"] = "r".into();
+    secondary["contained"] = json!([response]);
+    let second = desk.bill("fhir", &secondary);
+    desk.said(&format!("fhir adjudicate {second} --as m1"));
+    desk.said(&format!("fhir pay {second} --as m1"));
+
+    // A program's own transaction runs in the order that it is given.
+    let voids = &[&first, &second].map(|it| Void {
+        claim: ClaimId::from_key(&it.as_str().into()).unwrap(),
+        note: Vec::new(),
+    });
+    let work = |transaction: Transaction| async move {
+        voids[0].run(&transaction).await?;
+        voids[1].run(&transaction).await
+    };
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    let refused = desk.cluster.client(7).await.transact_with(options, work).await;
+    assert!(refused.unwrap_err().to_string().contains("later plan before the one"));
+
+    let entries = [primary, secondary].map(|mut it| {
+        it["status"] = "cancelled".into();
+        json!({ "resource": it, "request": { "method": "POST", "url": "Claim" } })
+    });
+    let bundle = json!({ "resourceType": "Bundle", "type": "transaction", "entry": entries });
+    let said = desk.submit("fhir", bundle);
+    let said = Value::from_iter(said.iter().map(|it| json!([it["result"], it["claim"]])));
+    assert_eq!(said, json!([["voided", first], ["voided", second]]));
+    assert_eq!(desk.balance(), 0);
+}
+
+#[test]
+fn a_secondary_837_may_copy_the_advice_that_follows_any_refund() {
+    let desk = with_a_second_plan();
+    desk.said("claim enrol r0 W1001 --coinsurance 20 --from 2027-01-01");
+    let first = desk.bill("x12", file("B1", &[&super::desk::scan("A", 1, "", 1850)]));
+    desk.settle(&first);
+    desk.said(&format!("claim refund {first} 20 --as m7"));
+    desk.said(&format!("claim refund {first} 10 --as m7"));
+    let secondary = |frequency: u8, refunded: u32| {
+        let (paid, number) = (960 - refunded, first.rsplit('/').next().unwrap());
+        let claim = format!(
+            "CLM*A*1850***11:B:{frequency}*Y*A*Y*Y~SBR*P*18*******CI~AMT*D*{paid}~OI***Y***Y~\
+             NM1*IL*1*LOVELL*ADA****MI*W1001~NM1*PR*2*PLAN*****PI*60054~REF*F8*{number}~\
+             LX*1~SV1*HC:73721*1850*UN*1***1~DTP*472*D8*20270104~SVD*60054*{paid}*HC:73721**1~\
+             CAS*CO*45*650~CAS*PR*2*240~CAS*OA*129*{refunded}~DTP*573*D8*20270105"
+        );
+        let sent = file(&format!("S{refunded}"), &[&claim]).replace("SBR*P*18*G", "SBR*S*18*G");
+        desk.submit("x12", sent.replacen("PI*60054", "PI*70000", 1)).remove(0)
+    };
+    assert!(secondary(1, 25)["reason"].to_string().contains("has paid another amount"));
+    assert_eq!(secondary(1, 20)["result"], "submitted");
+    let corrected = secondary(7, 30);
+    let said =
+        desk.said(&format!("claim adjudicate {} --as m1", corrected["claim"].as_str().unwrap()));
+    assert!(said.contains("insurer owes $240.00"), "{said}");
 }

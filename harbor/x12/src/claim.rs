@@ -70,6 +70,11 @@ pub struct Party {
     /// A person's last name.
     pub name: String,
     pub first_name: String,
+    pub middle_name: String,
+    /// Such as `JR`.
+    pub suffix: String,
+    /// `F`, `M` or `U`, if it is given.
+    pub sex: String,
     /// What sort of id it has, such as `XX` for an NPI.
     pub qualifier: String,
     pub id: String,
@@ -223,6 +228,9 @@ impl Party {
             position: name.position,
             name: name.element(3).into(),
             first_name: name.element(4).into(),
+            middle_name: name.element(5).into(),
+            suffix: name.element(7).into(),
+            sex: element("DMG", 3),
             qualifier,
             id,
             born: birth.map(|it| days(it, 2)).transpose()?.map(|[day, _]| day),

@@ -207,16 +207,20 @@ fn figures<'a>(rulings: &[&'a [Segment]], paid: i64) -> Result<Figures, Fault> {
 
 impl Plan<'_> {
     fn named_in(&self, claim: &Claim) -> EarlierPlan {
-        let subscriber = find(self.own, "NM1", "IL").map_or(claim.subscriber.clone(), |it| Party {
-            position: it.position,
-            id: it.element(9).into(),
-            ..Party::default()
-        });
+        let named = find(self.own, "NM1", "IL");
+        let (position, id) = named
+            .map_or((claim.subscriber.position, &*claim.subscriber.id), |it| {
+                (it.position, it.element(9))
+            });
         let patient = match self.own[0].element(2) {
             SELF => None,
             "" => claim.dependant.as_ref(),
             _ => claim.dependant.as_ref().or(Some(&claim.subscriber)),
         };
+        // If its subscriber is the patient, the claim says who that is.
+        let person = claim.dependant.as_ref().unwrap_or(&claim.subscriber);
+        let person = if patient.is_none() { person.clone() } else { Party::default() };
+        let subscriber = Party { position, id: id.into(), ..person };
         let number =
             find(self.own, "REF", "F8").map(|it| it.element(2)).filter(|it| !it.is_empty());
         EarlierPlan {

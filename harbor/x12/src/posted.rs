@@ -100,8 +100,9 @@ fn party(all: &[Segment]) -> Party {
 }
 
 fn person(name: &Segment) -> Party {
-    let [name, first_name, id] = [3, 4, 9].map(|it| name.element(it).into());
-    Party { name, first_name, id, ..Party::default() }
+    let [name, first_name, middle_name, suffix, id] =
+        [3, 4, 5, 7, 9].map(|it| name.element(it).into());
+    Party { name, first_name, middle_name, suffix, id, ..Party::default() }
 }
 
 fn advice(all: &[Segment]) -> Option<Advice> {

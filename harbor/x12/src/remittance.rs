@@ -306,9 +306,9 @@ fn name_person(role: &str, person: &Party, body: &mut Body) {
         "1",
         &name,
         &first,
+        &clean(&person.middle_name, 25),
         "",
-        "",
-        "",
+        &clean(&person.suffix, 10),
         if id.is_empty() { "" } else { "MI" },
         &id,
     ]);

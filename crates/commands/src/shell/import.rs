@@ -203,7 +203,11 @@ impl Import<'_> {
         }
         if let Some(counter) = lines[0].counter().filter(|it| it.instalments() > 0) {
             if !self.is_loading {
-                return Err(self.wrong_line(anyhow!("its total is not an amount"), &key).await);
+                let why = anyhow!(
+                    "its total is more than the {} that one transaction may add, so give it in parts",
+                    ledgerline_client::limits::AMOUNT
+                );
+                return Err(self.wrong_line(why, &key).await);
             }
             let saved = save_instalments(member, &key, counter, marks.digest(&lines[..1])).await;
             saved.map_err(|error| stopped_at(first, error))?;

@@ -312,6 +312,11 @@ impl Entry {
         (mark.entry.name == self.known.name).then_some(edition)
     }
 
+    /// Whether a `claim` bears the mark of another entry.
+    pub fn is_other_than_maker_of(&self, claim: &Claim) -> bool {
+        Mark::with_edition(claim).is_some_and(|(mark, _)| mark.entry.name != self.known.name)
+    }
+
     /// Whether its file has the version at `place`.
     pub fn comes_with(&self, place: usize, trail: &Trail) -> bool {
         trail.makers[place].is_some_and(|mark| self.delivery.place_of(&mark.entry).is_some())

@@ -104,7 +104,11 @@ pub(super) fn denials_passed_on<'a>(
     let Stated { paid, share, left, lines } = stated(later, earlier.claim.record.place_in_order());
     let (sum, whole): (Figures, Figures) =
         (places.iter().map(|at| figures[*at]).sum(), figures.iter().copied().sum());
-    if paid.is_some_and(|it| ![sum[Kind::Paid], whole[Kind::Paid]].contains(&it)) {
+    // After each refund, an 835 gives the claim again with so much less paid.
+    let mut refunded = earlier.refunds().into_iter().map(|it| i64::from(it.record)).chain([0]);
+    let was_paid =
+        |paid| refunded.any(|it| [sum[Kind::Paid], whole[Kind::Paid]].contains(&(paid + it)));
+    if !paid.is_none_or(was_paid) {
         return Err("has paid another amount than this claim says");
     }
     if left > most(&sum)

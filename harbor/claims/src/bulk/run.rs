@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, stream};
 use ledgerline_client::Error::Unknown;
-use ledgerline_client::{Client, Listing, Options, Outage, Violation};
+use ledgerline_client::{Client, Listed, Listing, Options, Outage, Violation};
 
 use self::budget::Budget;
 use self::settling::{OVER_LIMIT, Settler};
@@ -94,6 +94,7 @@ impl Run {
         let mut period = second(self.since.unwrap_or(cutoff).min(began.date()), 0)..cutoff;
         // Rulings start on what is sealed already. Payments wait, since the oldest claim may be the last approved.
         let mut sealed_by = if task == Task::Pay { cutoff } else { SystemTime::UNIX_EPOCH };
+        let mut owed_later = None;
         while listed < limit {
             let snapshot = snapshot_after(client, sealed_by).await?;
             let through = second(snapshot.as_of().date(), 0).min(cutoff);
@@ -102,12 +103,14 @@ impl Run {
             let wanted = SWEEP.min(limit - listed);
             let is_past = rest.after >= rest.through;
             let rows = if is_past { Vec::new() } else { sealed.take(&mut rest, wanted).await? };
-            let ids = rows.iter().filter_map(|row| ClaimId::from_key(&row.key));
-            let ids = Vec::from_iter(ids.filter(|id| is_stored(client.vault(), &id.patient)));
+            let ids = claims_in(client, &rows);
             (listing, listed) = (rest, listed + ids.len());
             let mut budget = match task {
                 Task::Adjudicate => Budget::free(ids),
-                Task::Pay => Budget::to_pay(client, &sealed, ids).await?,
+                Task::Pay => {
+                    let rest = (rows.len() == wanted).then_some(&listing);
+                    Budget::to_pay(client, &sealed, ids, rest, &mut owed_later).await?
+                }
             };
             let (before, mut is_spent) = (total.saved.cents, false);
             while !is_spent {
@@ -143,6 +146,11 @@ impl Run {
         total.next = listing.after.filter(|_| listed == limit);
         control::complete(client, task, period, &stamps, total).await
     }
+}
+
+fn claims_in(client: &Client, rows: &[Listed]) -> Vec<ClaimId> {
+    let ids = rows.iter().filter_map(|row| ClaimId::from_key(&row.key));
+    ids.filter(|id| is_stored(client.vault(), &id.patient)).collect()
 }
 
 /// The first, unless only the second leaves something in doubt.

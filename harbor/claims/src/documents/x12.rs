@@ -59,14 +59,21 @@ fn sent_as(claim: &crate::Claim) -> Option<Claim> {
     Claim::from_text(str::from_utf8(&claim.document).ok()?)
 }
 
-/// Whether two 837s have a dependant with just one name and birthday, under two subscribers.
+/// Whether two 837s have a dependant with just one name and birthday, under two subscribers. Twins may differ only in a
+/// middle initial or their sex, which either may leave out.
 pub(crate) fn is_one_dependant(one: &crate::Claim, other: &crate::Claim) -> bool {
     let parties = |claim| {
         let Claim { subscriber, dependant, .. } = sent_as(claim)?;
-        let Party { name, first_name, born, .. } = dependant?;
-        Some((subscriber.id, (name.to_uppercase(), first_name.to_uppercase(), born?)))
+        let Party { name, first_name, middle_name, sex, born, .. } = dependant?;
+        let initials =
+            [&*middle_name, sex.trim_matches('U')].map(|it| it.to_uppercase().chars().next());
+        Some((subscriber.id, (name.to_uppercase(), first_name.to_uppercase(), born?), initials))
     };
-    parties(one).zip(parties(other)).is_some_and(|(a, b)| a.0 != b.0 && a.1 == b.1)
+    parties(one).zip(parties(other)).is_some_and(|(a, b)| {
+        let agree =
+            |(own, its): (&Option<char>, Option<char>)| own.zip(its).is_none_or(|it| it.0 == it.1);
+        a.0 != b.0 && a.1 == b.1 && a.2.iter().zip(b.2).all(agree)
+    })
 }
 
 pub(crate) fn is_late_charge(claim: &crate::Claim) -> bool {

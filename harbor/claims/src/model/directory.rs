@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 
+use super::codes::has_modifier;
 use crate::{Procedure, Zone};
 
 /// For FHIR, each table is keyed by a literal reference (`Organization/1`), or by an identifier or a
@@ -24,9 +25,23 @@ pub struct Directory {
     /// That of the billing system's times which name none.
     pub time_zone: Option<Zone>,
     /// Codes that are not CPT, HCPCS or revenue codes, or that the contract knows by another name.
+    #[serde(deserialize_with = "without_modifiers")]
     pub procedures: BTreeMap<String, Procedure>,
     /// What an 835 says of each member, by its name in the charter.
     pub organizations: BTreeMap<String, Organization>,
+}
+
+/// A line is looked up by its bare code, so a key with a modifier would never apply.
+fn without_modifiers<'a, D: Deserializer<'a>>(
+    source: D,
+) -> Result<BTreeMap<String, Procedure>, D::Error> {
+    let all = BTreeMap::<String, Procedure>::deserialize(source)?;
+    match all.keys().find(|key| has_modifier(key)) {
+        Some(key) => Err(de::Error::custom(format!(
+            "{key} has a modifier, and `procedures` maps only bare codes"
+        ))),
+        None => Ok(all),
+    }
 }
 
 /// What is not given is empty.

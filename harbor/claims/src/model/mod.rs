@@ -1,5 +1,6 @@
 //! Harbor's records, their keys and their tables. Nothing here asks a replica anything.
 
+pub(crate) mod codes;
 pub(crate) mod days;
 pub(crate) mod directory;
 pub(crate) mod error;

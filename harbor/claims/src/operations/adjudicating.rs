@@ -11,6 +11,7 @@ use super::amending::reverse_from;
 use super::contracts::Offered;
 use super::duplicates::Duplicates;
 use super::operation::expect;
+use super::running_off;
 use super::subjects::respelt;
 use crate::documents::pricing;
 use crate::documents::shown::Shown;
@@ -283,6 +284,22 @@ impl Adjudicate {
         let mut doubts = Vec::new();
         if !is_denied {
             doubts.extend(shown.doubt_of_patient(transaction.vault(), claim, id).await?);
+            doubts.extend(running_off::new_care(
+                transaction.client(),
+                id,
+                (claim, lineage[0].at),
+                &lineage[1..],
+            ));
+            for (line, number) in
+                claim.lines.iter().zip(1..).filter(|it| self.denial_of(it.1).is_none())
+            {
+                let doubt = |code| {
+                    format!(
+                        "the fee of {code} seems to be for line {number}, but does not price it"
+                    )
+                };
+                doubts.extend(offer.schedule.passed_over(line).map(doubt));
+            }
         }
         let billed = lineage[lineage.len() - 1].at;
         let case = Case { lineage: &lineage, shown, offer, billed, times };

@@ -207,6 +207,13 @@ pub(crate) async fn withdraw(
     note: &[u8],
 ) -> Result<(Cents, Vec<String>), Error> {
     let id = &id.stored(transaction.vault()).await?;
+    let key = id.claim_key();
+    // Another transaction of its batch may have written it, which is no fault.
+    if transaction.has_written(&key) && transaction.writes().iter().any(|it| it.0 == key) {
+        let why = "a transaction cannot void or correct a claim that it has made or reopened, so take a claim to a \
+            later plan before the one that it follows, or use two transactions";
+        return Err(Error::Flawed(why.into()));
+    }
     let (told, status, payment, refunded) = try_join!(
         reopen_after(transaction, id),
         find::<Status>(transaction, id.status_key()),

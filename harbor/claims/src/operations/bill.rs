@@ -1,5 +1,9 @@
 //! A claim that has come from a billing system, which may send it any number of times.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::iter::successors;
+
 use borsh::BorshSerialize;
 use futures::future::{BoxFuture, try_join_all};
 use futures::try_join;
@@ -21,10 +25,14 @@ use crate::documents::{fhir, x12};
 use crate::history::served::is_copy;
 use crate::store::notes::{Name, Note, Pointer};
 use crate::store::pseudonyms::require_hidden;
+use crate::store::source::opened_claim;
 use crate::{Claim, ClaimId, Dated, Error, Operation, Story, Subject, Submit, Version};
 
 const UNNUMBERED: &str = "an 837I replacement or void needs its claim's number in REF*F8: that is the 835's CLP07, and \
     the end of the claim's key";
+
+/// How many of a name's further ones are searched for the number of a lost claim.
+const NAMESAKES: usize = 256;
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -197,7 +205,8 @@ impl Bill {
         Ok(billed)
     }
 
-    async fn submit(&self, transaction: &Transaction) -> Result<Billed, Error> {
+    /// If it has been saved and `lost` before, it takes that number again where it can, since 835s and corrections have it.
+    async fn submit(&self, transaction: &Transaction, lost: Option<u64>) -> Result<Billed, Error> {
         let (noted, is_there) =
             try_join!(self.named(transaction, self.name), exists(transaction, self.id()))?;
         if is_there
@@ -205,9 +214,13 @@ impl Bill {
         {
             return self.repeat_unnoted(transaction, noted).await;
         }
-        if is_there && let Some(name) = self.further_name(transaction).await? {
+        let further = match is_there {
+            true => self.further_name(transaction).await?,
+            false => lost.filter(|it| self.has_further_number(*it)).map(|_| self.name.next()),
+        };
+        if let Some(name) = further {
             let submit = Submit { claim: self.id().numbered(name.id()), ..self.submit.clone() };
-            return Bill { name, submit, ..self.clone() }.submit_again(transaction).await;
+            return Bill { name, submit, ..self.clone() }.submit_again(transaction, lost).await;
         }
         if noted.is_some() || is_there || self.copy_of.is_some() {
             return Err(Error::IdentifierReused);
@@ -223,8 +236,15 @@ impl Bill {
     fn submit_again<'a>(
         &'a self,
         transaction: &'a Transaction,
+        lost: Option<u64>,
     ) -> BoxFuture<'a, Result<Billed, Error>> {
-        Box::pin(self.submit(transaction))
+        Box::pin(self.submit(transaction, lost))
+    }
+
+    /// Whether one of its [further names](Self::further_name) gives this `number`.
+    fn has_further_number(&self, number: u64) -> bool {
+        let names = successors(Some(self.name.next()), |it| Some(it.next()));
+        number != self.id().id && names.take(NAMESAKES).any(|it| it.id() == number)
     }
 
     /// The next name to try for an 837 that is evidently not the claim which has its own: it is another sender's, or
@@ -347,8 +367,12 @@ impl Bill {
     }
 
     fn says_the_same_as(&self, version: &Version) -> bool {
-        let (standing, own) = (&version.claim.record.document, &self.submit.document);
-        self.bills_as(version) && (standing == own || fhir::is_same([standing, own]))
+        self.bills_as(version) && self.has_the_document_of(&version.claim.record)
+    }
+
+    fn has_the_document_of(&self, claim: &Claim) -> bool {
+        let (standing, own) = (&claim.document, &self.submit.document);
+        standing == own || fhir::is_same([standing, own])
     }
 
     fn bills_as(&self, version: &Version) -> bool {
@@ -378,6 +402,16 @@ impl Bill {
         })
     }
 
+    /// The place of the stored claim that it voids, or else 1. Any fault is left for [`void`](Self::void) to find.
+    async fn place_voided(&self, transaction: &Transaction) -> Result<u8, Error> {
+        let Purpose::Void(ids) = &self.purpose else { return Ok(1) };
+        match Box::pin(self.target(transaction, ids)).await {
+            Ok(target) => Ok(target.story.latest().claim.record.place_in_order()),
+            Err(error @ Error::Ledger(_)) => Err(error),
+            Err(_) => Ok(1),
+        }
+    }
+
     async fn void(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
         let Target { story, has_anothers_name, .. } = self.target(transaction, ids).await?;
         if has_anothers_name {
@@ -405,13 +439,23 @@ impl Bill {
         Ok(Billed { claim, effect: Effect::Voided, doubts })
     }
 
-    /// Whether what an entry is noted to have done to a claim was lost with that claim's shard.
+    /// Whether what an entry is noted to have done to a claim was lost with that claim's shard. A namesake may have taken
+    /// its number since.
     async fn is_lost(&self, transaction: &Transaction, noted: Pointer) -> Result<bool, Error> {
         let claim = self.id().numbered(noted.id);
         let is_void = matches!(self.purpose, Purpose::Void(_));
         let stored = claim.stored(transaction.vault()).await?;
         let made = if is_void { stored.void_key() } else { stored.claim_key() };
-        Ok(noted.is_to(&claim) && transaction.get(made).await?.is_none())
+        if !noted.is_to(&claim) {
+            return Ok(false);
+        }
+        let is_there = transaction.get(made).await?.is_some();
+        if !is_there || is_void {
+            return Ok(!is_there);
+        }
+        // A correction that only says the same as its claim has not made it.
+        let found = opened_claim(transaction, &stored).await?.record;
+        Ok(self.entry.is_other_than_maker_of(&found) && !self.has_the_document_of(&found))
     }
 
     /// The answer to an entry that has been saved before, as the claim with this id.
@@ -505,7 +549,8 @@ impl Operation for Bill {
             require_hidden(transaction.vault(), &self.id().payer, &self.id().patient).await?;
         }
         let note = Note::Entry(self.entry.known.name);
-        if let Some(noted) = note.read::<Noted>(transaction).await?
+        let noted = note.read::<Noted>(transaction).await?;
+        if let Some(noted) = noted
             && !self.is_lost(transaction, noted.0).await?
         {
             return self.repeat(transaction, noted).await;
@@ -516,7 +561,7 @@ impl Operation for Bill {
             (Purpose::Void(ids), _) => self.void(transaction, ids).await,
             (_, Some(version)) => return Ok(repeat_of(version.id)),
             _ if let Some(why) = &self.refusal => Err(Error::Flawed(why.clone())),
-            (Purpose::Original, None) => self.submit(transaction).await,
+            (Purpose::Original, None) => self.submit(transaction, noted.map(|it| it.0.id)).await,
             (Purpose::Replace(ids), None) => self.replace(transaction, ids).await,
         }?;
         note.keep(transaction, (Pointer::to(&billed.claim), self.edition)).await?;
@@ -536,10 +581,18 @@ impl Operation for Bills {
     type Output = Vec<Billed>;
 
     async fn perform(&self, transaction: &Transaction) -> Result<Vec<Billed>, Error> {
-        let mut all = Vec::new();
-        for bill in &self.0 {
-            all.push(bill.run(transaction).await?);
+        let mut turns = Vec::new();
+        for (turn, bill) in self.0.iter().enumerate() {
+            let place = if self.0.len() > 1 { bill.place_voided(transaction).await? } else { 1 };
+            turns.push((Reverse(place), turn));
         }
-        Ok(all)
+        // Claims to later plans are voided first. Otherwise an earlier plan's change would reopen them, and no
+        // transaction can void what it has made.
+        turns.sort();
+        let mut all = BTreeMap::new();
+        for (_, turn) in turns {
+            all.insert(turn, self.0[turn].run(transaction).await?);
+        }
+        Ok(all.into_values().collect())
     }
 }

@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 
 use borsh::BorshSerialize;
 use futures::future::try_join_all;
-use ledgerline_client::{Fields, Transaction, Value};
+use ledgerline_client::{Fields, Transaction, Value, limits};
 
+use super::redoing;
 use crate::model::days::{MIDNIGHT, Span};
 use crate::model::tables::declares;
-use crate::store::source::{find, find_dated, require};
+use crate::store::source::{find_dated, require};
 use crate::{
     Calendar, Contract, ContractId, Dated, Day, Days, Error, FeeSchedule, HOSPITAL, OfferNumber,
     Operation, Record, Subject, is_code,
@@ -44,6 +45,22 @@ impl Offered {
             .iter()
             .find(|span| span.value == number)
             .map_or(Span::always(number), |it| *it)
+    }
+
+    /// The contract's line of fields must hold it once it is accepted, and beside the number of any later offer.
+    fn require_room(&self, number: OfferNumber) -> Result<(), Error> {
+        let (schedule, calendar) = (self.schedule.clone(), self.calendar.clone());
+        let contract = Contract { offered: OfferNumber::MAX, agreed: number, schedule, calendar };
+        let excess = contract.to_value().len().saturating_sub(limits::FIELD_BYTES);
+        if excess == 0 {
+            return Ok(());
+        }
+        let (all, bytes) = (self.schedule.fees.len(), self.schedule.field().len());
+        Err(Error::Flawed(format!(
+            "a contract's fees and days may take at most {} bytes, which is about {} fees like these, and this offer has {all}",
+            limits::FIELD_BYTES,
+            all * bytes.saturating_sub(excess) / bytes,
+        )))
     }
 }
 
@@ -142,14 +159,21 @@ impl Operation for Offer {
         if !self.schedule.fees.keys().all(|procedure| is_code(procedure)) {
             return Err(Error::BadProcedure);
         }
+        self.schedule.flaw().map_or(Ok(()), |why| Err(Error::Flawed(why)))?;
         // It gives away the key of the insurer's pseudonyms.
         let charter = transaction.client().governing_charter().await?;
         let provider = charter.member_named(&self.contract.provider);
         if provider.is_none_or(|it| charter.member(it).role != HOSPITAL) {
             return Err(Error::Missing(HOSPITAL));
         }
-        let mut contract: Contract =
-            find(transaction, self.contract.key()).await?.unwrap_or_default();
+        let found = find_dated::<Contract>(transaction, self.contract.key()).await?;
+        if let Some(Dated { at, record }) = &found
+            && record.agreed > 0
+            && self.days.from.is_none()
+        {
+            redoing::require_not_redone(transaction, "offer", Some(*at)).await?;
+        }
+        let mut contract = found.map(|it| it.record).unwrap_or_default();
         contract.offered += 1;
         let client = transaction.client();
         let calendar = match declares(client, "offer", "offers") {
@@ -167,6 +191,7 @@ impl Operation for Offer {
             false => return Err(Error::OldCharter("an offer's days")),
         };
         let offered = Offered { schedule: self.schedule.clone(), from: self.days.from, calendar };
+        offered.require_room(contract.offered)?;
         if transaction.vault().hides_names() && self.contract.payer == client.name() {
             transaction.give_pseudonyms(&self.contract.provider).await?;
         }

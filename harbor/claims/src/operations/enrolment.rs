@@ -6,6 +6,7 @@ use borsh::BorshSerialize;
 use ledgerline_client::{Transaction, Vault};
 use ledgerline_x12::PLACES;
 
+use super::redoing;
 use crate::model::days::micros;
 use crate::model::records::Cover;
 use crate::plans::{Period, Plan, Terms};
@@ -63,14 +64,17 @@ impl Enrol {
     /// The periods that it gives again.
     fn restated(&self, plan: &Plan) -> Vec<usize> {
         let periods = plan.periods.iter().enumerate();
-        periods.filter(|(_, it)| it.active && self.restates(it.terms.days)).map(|it| it.0).collect()
+        let all = periods.filter(|(_, it)| it.active && self.restates(it.terms.days));
+        // Enrolments with two first days may share a last. It is then the latest of those.
+        let from = all.clone().next_back().map(|(_, it)| it.terms.days.from);
+        all.filter(|(_, it)| Some(it.terms.days.from) == from).map(|it| it.0).collect()
     }
 
-    /// Whether it is the enrolment that has these `days`: it states the same first day, or none and the same last.
+    /// Whether it is the enrolment that has these `days`: it states the same first day, or no first day and the same last.
     fn restates(&self, days: Days) -> bool {
         match self.days {
             Days { from: Some(_), .. } => self.days.from == days.from,
-            Days { until, .. } => until.is_some() && self.days == days,
+            Days { until, .. } => until.is_some() && until == days.until,
         }
     }
 
@@ -146,7 +150,12 @@ impl Operation for Enrol {
             true => {
                 let restated = self.restated(&plan);
                 plan.count_met(transaction, &restated).await?;
-                self.begin(&mut plan, now).map(|()| true)?
+                let earlier = plan.periods.len();
+                self.begin(&mut plan, now)?;
+                if self.days.from.is_none() && (1..plan.periods.len()).contains(&earlier) {
+                    redoing::require_not_redone(transaction, "enrolment", None).await?;
+                }
+                true
             }
             false => self.end(&mut plan, now),
         };

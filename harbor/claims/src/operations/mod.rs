@@ -10,6 +10,8 @@ pub(crate) mod enrolment;
 pub(crate) mod inquiring;
 pub(crate) mod operation;
 pub(crate) mod paying;
+mod redoing;
 pub(crate) mod renumbering;
+mod running_off;
 pub(crate) mod subjects;
 pub(crate) mod submitting;

@@ -8,6 +8,7 @@ use ledgerline_client::{Client, Transaction};
 use ledgerline_x12::PLACES;
 
 use super::contracts::Offered;
+use super::running_off;
 use super::subjects::about_one_claim;
 use crate::accounts::account::{Account, has_nights};
 use crate::accounts::overlap::Change;
@@ -107,6 +108,11 @@ impl Submit {
         shown.check_patient(transaction.vault(), &claim, id).await?;
         let now = client.now().date();
         shown.check_days(&claim, earlier, now)?;
+        if let Some(why) = running_off::new_care(client, id, (&claim, now), earlier)
+            && !claim.is_reopened
+        {
+            return Err(Error::Refused(why));
+        }
         let today = Day::of(now);
         let [billed, undated] =
             earlier.last().map_or([today; 2], |it| day_billed(client, &contract, it));

@@ -21,6 +21,12 @@ pub fn loaded_before(charter: &Charter) -> SystemTime {
     first_with_rules.map_or(Timestamp(u64::MAX), Charter::begins).date()
 }
 
+/// When the last loading ended, if there has been one.
+pub(crate) fn reloaded_at(charter: &Charter) -> Option<SystemTime> {
+    let founded = charter.chain().last()?.begins().date();
+    Some(loaded_before(charter)).filter(|it| *it > founded)
+}
+
 /// The origin at `key` of a record that bears the time `at`. One that was written after the last loading has none, so
 /// nothing is read for it.
 async fn read(

@@ -4,6 +4,7 @@
 
 mod decisions;
 mod parties;
+mod patients;
 mod periods;
 mod remit;
 mod remitting;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use ledgerline_x12::{Claim, Fault, Findings, Found, Frequency, Interchange, Party, Service, Set};
 
+use self::patients::patient;
 use crate::accounts::delivery::{Arrival, Earlier, Entry, Known, Purpose, Tally};
 use crate::documents::x12::{is_institutional, name};
 use crate::model::error::unnamed;
@@ -201,42 +203,6 @@ fn objection(claim: &Claim, id: &ClaimId, directory: &Directory) -> Option<Strin
 
 fn unlisted(party: &Party, table: &'static str, key: &str) -> Unmapped {
     Unmapped::Unlisted { position: party.position, table, key: key.to_owned() }
-}
-
-/// A member id is its insurer's own, and at another it may be someone else's. So an entry that names
-/// no insurer holds only while the directory lists no other.
-fn patient(
-    subscriber: &Party,
-    dependant: Option<&Party>,
-    [provider, payer]: [&String; 2],
-    directory: &Directory,
-) -> Result<Patient, Unmapped> {
-    let id = &subscriber.id;
-    if let Some(dependant) = dependant {
-        return dependant_of(id, dependant, payer, directory);
-    }
-    let is_only_insurer = || directory.members.values().all(|it| it == provider || it == payer);
-    match (directory.patient_at(payer, id), directory.patients.get(id), &directory.region) {
-        (Some(listed), ..) => Ok(listed.clone()),
-        (_, Some(listed), _) if is_only_insurer() => Ok(listed.clone()),
-        (_, None, Some(region)) => Ok(Patient { region: region.clone(), id: id.clone() }),
-        _ => Err(unlisted(subscriber, "patients", &format!("{payer}|{id}"))),
-    }
-}
-
-/// A dependant seldom has an id in an 837, and twins share a birthday, so it takes the first name too.
-/// Each must be listed, so that no name becomes part of a key.
-fn dependant_of(
-    id: &str,
-    dependant: &Party,
-    payer: &str,
-    directory: &Directory,
-) -> Result<Patient, Unmapped> {
-    let (born, name) = (dependant.born.as_deref(), dependant.first_name.to_uppercase());
-    let key = format!("{id}|{}|{name}", born.unwrap_or_default());
-    let own = directory.patient_at(payer, &dependant.id).filter(|_| dependant.id != id);
-    let listed = own.or(directory.patient_at(payer, &key)).or(directory.patients.get(&key));
-    listed.cloned().ok_or(unlisted(dependant, "patients", &key))
 }
 
 fn line(service: &Service, directory: &Directory) -> Line {

@@ -266,7 +266,12 @@ fn parse_dollars(text: &str) -> Result<Cents, &'static str> {
 }
 
 fn parse_fee(text: &str) -> Result<(Procedure, Cents), &'static str> {
+    // `$(cat FILE)` leaves a byte order mark, and the carriage returns of Windows.
+    let text = text.trim_start_matches('\u{feff}').trim();
     let (procedure, fee) = text.split_once('=').ok_or("it is not a fee such as 73721=1200")?;
+    if !ledgerline_harbor::is_code(procedure) {
+        return Err("a procedure is 1 to 16 letters, digits, dots and dashes, and has no modifier");
+    }
     Ok((procedure.to_owned(), parse_dollars(fee)?))
 }
 

@@ -59,6 +59,8 @@ fn an_export_has_just_what_its_member_may_read_and_imports_elsewhere() {
         "{\"key\":\"tally/a\",\"total\":\"-7\"}\n{\"key\":\"tally/zero\",\"total\":\"0\"}\n";
     desk.write("all", [&mail("m0"), &mail("m1"), tallies].concat());
     desk.said("import all");
+    desk.write("large", r#"{"key":"tally/b","total":"1200000000000000"}"#);
+    desk.fails("import large", 1, "more than the 1000000000000000 that one transaction may add");
 
     let own = mail("m0") + tallies;
     assert_eq!(
