@@ -7,6 +7,7 @@ mod budget;
 mod control;
 mod forms;
 mod settling;
+mod sweeps;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,21 +15,18 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, stream};
 use ledgerline_client::Error::Unknown;
-use ledgerline_client::{Client, Listed, Listing, Options, Outage, Violation};
+use ledgerline_client::{Client, Listing, Options, Outage, Violation};
 
 use self::budget::Budget;
 use self::settling::{OVER_LIMIT, Settler};
+use self::sweeps::{SWEEP, claims_in};
 use super::filing::TOGETHER;
 use crate::model::days::to_the_second;
 use crate::store::listing::is_insurer;
-use crate::store::pseudonyms::is_stored;
 use crate::store::sealed::Renewed;
 use crate::{ClaimId, Error, claims_at, snapshot_after};
 
 pub use self::forms::{Handled, Step, Sum, Task, Total, Verdict};
-
-/// How many claims are listed, and so held in memory, at a time.
-const SWEEP: usize = 100_000;
 
 /// How many groups may be begun and not yet told.
 const GROUPS_AHEAD: usize = 256;
@@ -146,11 +144,6 @@ impl Run {
         total.next = listing.after.filter(|_| listed == limit);
         control::complete(client, task, period, &stamps, total).await
     }
-}
-
-fn claims_in(client: &Client, rows: &[Listed]) -> Vec<ClaimId> {
-    let ids = rows.iter().filter_map(|row| ClaimId::from_key(&row.key));
-    ids.filter(|id| is_stored(client.vault(), &id.patient)).collect()
 }
 
 /// The first, unless only the second leaves something in doubt.

@@ -8,13 +8,15 @@ mod patients;
 mod periods;
 mod remit;
 mod remitting;
+mod unmapped;
 mod unposted;
 
 use std::sync::Arc;
 
-use ledgerline_x12::{Claim, Fault, Findings, Found, Frequency, Interchange, Party, Service, Set};
+use ledgerline_x12::{Claim, Findings, Found, Frequency, Interchange, Party, Service, Set};
 
 use self::patients::patient;
+use self::unmapped::unlisted;
 use crate::accounts::delivery::{Arrival, Earlier, Entry, Known, Purpose, Tally};
 use crate::documents::x12::{is_institutional, name};
 use crate::model::error::unnamed;
@@ -24,19 +26,7 @@ use crate::{Bill, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
 
 pub use remit::{Remit, Written};
 pub use remitting::{Remitted, remittances};
-
-/// Why a claim cannot be billed. It may quote a patient's id.
-#[derive(Debug, thiserror::Error)]
-pub enum Unmapped {
-    #[error(transparent)]
-    Malformed(Fault),
-    #[error("segment {position}, NM1: the directory's {table} do not list `{key}`")]
-    Unlisted { position: usize, table: &'static str, key: String },
-    #[error("it is in {0}, which is not the directory's currency")]
-    Currency(String),
-    #[error("line {0} is not counted in units or days, and a contract has no fee for a minute")]
-    Measure(usize),
-}
+pub use unmapped::Unmapped;
 
 /// The claims of an 837 file, in their order.
 pub struct File<'a> {
@@ -199,10 +189,6 @@ fn objection(claim: &Claim, id: &ClaimId, directory: &Directory) -> Option<Strin
     };
     let why = "the patient has a member id, so the directory's patients must list";
     (!is_patient).then(|| format!("NM1*QC: {why} `{}|{own}`", id.payer))
-}
-
-fn unlisted(party: &Party, table: &'static str, key: &str) -> Unmapped {
-    Unmapped::Unlisted { position: party.position, table, key: key.to_owned() }
 }
 
 fn line(service: &Service, directory: &Directory) -> Line {

@@ -2,7 +2,7 @@
 
 use ledgerline_x12::Party;
 
-use super::{Unmapped, unlisted};
+use super::unmapped::{Unmapped, unlisted};
 use crate::{Directory, Patient};
 
 /// What a first name has in it while a newborn has none. Twins then share it.

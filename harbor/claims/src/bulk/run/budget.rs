@@ -8,7 +8,8 @@ use std::time::SystemTime;
 
 use ledgerline_client::{Client, Entry, Listing};
 
-use super::{SWEEP, claims_in, control};
+use super::control;
+use super::sweeps::next_page;
 use crate::operations::submitting::require_member;
 use crate::store::origin;
 use crate::store::sealed::Renewed;
@@ -106,18 +107,6 @@ impl Budget {
 
 fn sum(amounts: &[Cents]) -> i128 {
     amounts.iter().copied().map(i128::from).sum()
-}
-
-/// The next claims of a `listing`, which becomes `None` at its end.
-async fn next_page(
-    client: &Client,
-    sealed: &Renewed,
-    listing: &mut Option<Listing>,
-) -> Result<Option<Vec<ClaimId>>, Error> {
-    let Some(rest) = listing else { return Ok(None) };
-    let rows = sealed.take(rest, SWEEP).await?;
-    listing.take_if(|_| rows.len() < SWEEP);
-    Ok(Some(claims_in(client, &rows)))
 }
 
 /// What a payment of each would take of the account. One to a hospital that has been expelled is refused, and takes nothing.
