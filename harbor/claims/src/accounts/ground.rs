@@ -105,7 +105,9 @@ pub(super) fn denials_passed_on<'a>(
     let (sum, whole): (Figures, Figures) =
         (places.iter().map(|at| figures[*at]).sum(), figures.iter().copied().sum());
     // After each refund, an 835 gives the claim again with so much less paid.
-    let mut refunded = earlier.refunds().into_iter().map(|it| i64::from(it.record)).chain([0]);
+    let refunds = earlier.refund.iter().map(|it| &it.record);
+    let totals = refunds.flat_map(|it| it.earlier.iter().map(|it| it.1).chain([it.total]));
+    let mut refunded = totals.map(i64::from).chain([0]);
     let was_paid =
         |paid| refunded.any(|it| [sum[Kind::Paid], whole[Kind::Paid]].contains(&(paid + it)));
     if !paid.is_none_or(was_paid) {
