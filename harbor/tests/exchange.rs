@@ -2,7 +2,7 @@
 
 use std::process::Output;
 
-use ledgerline_client::{Client, Saved};
+use ledgerline_client::{Client, Saved, TableTerms};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, ClaimId, ContractId, Coverage, CoverageId, Deductible, Enrol,
@@ -21,6 +21,11 @@ pub const PROCEDURE: &str = "7";
 /// A cluster that has Harbor's tables.
 pub fn harbor_plan(shards: u16, members: u16) -> Plan {
     Plan::new(shards, members).with_application(ledgerline_harbor::tables())
+}
+
+/// The fewest tables with which a hospital can bill. They have no encryption, pseudonyms or traces.
+pub fn fewest_tables() -> Vec<TableTerms> {
+    [ledgerline_harbor::claims_tables(false), ledgerline_harbor::care_tables()].concat()
 }
 
 pub struct Exchange {

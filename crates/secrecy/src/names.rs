@@ -165,6 +165,12 @@ impl Pseudonyms {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PrivateKey(Secret);
 
+impl From<Secret> for PrivateKey {
+    fn from(secret: Secret) -> PrivateKey {
+        PrivateKey(secret)
+    }
+}
+
 impl PrivateKey {
     pub fn fingerprint(&self) -> Fingerprint {
         fingerprint(&self.0)

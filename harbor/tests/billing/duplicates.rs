@@ -3,12 +3,12 @@
 use futures::future::join_all;
 use ledgerline_client::Level;
 use ledgerline_cluster::Plan;
-use ledgerline_harbor::{Adjudicate, ClaimId, Error, Operation, claims_tables};
+use ledgerline_harbor::{Adjudicate, ClaimId, Error, Operation};
 use serde_json::{Value, json};
 
 use super::desk::{Desk, file, resource, scan};
 use crate::common::changes::amend;
-use crate::exchange::harbor_plan;
+use crate::exchange::{fewest_tables, harbor_plan};
 
 const DAY: &str = "2027-01-04";
 
@@ -98,9 +98,11 @@ fn what_is_denied_corrected_or_void_may_be_billed_again() {
 
 #[tokio::test]
 async fn an_older_charter_has_the_check_and_its_rulings_count_after_the_amendment() {
-    let desk = Desk::open_under(&Plan { tables: claims_tables(false), ..harbor_plan(1, 8) });
+    let desk = Desk::open_under(&Plan { tables: fewest_tables(), ..harbor_plan(1, 8) });
     only_a_line_that_stands_is_repeated(&desk);
-    let tables = [claims_tables(false), ledgerline_harbor::traces::tables(false)].concat();
+    let (mut tables, mut added) = (fewest_tables(), ledgerline_harbor::traces::tables(false));
+    added.retain(|it| !tables.contains(it));
+    tables.extend(added);
     amend(&desk.cluster, |terms| terms.tables = tables.clone()).await;
     desk.upgrade();
     assert_eq!(hold_on(&desk, &typed(&desk, 6, &["73721"])), repeats(1, &key(4)));

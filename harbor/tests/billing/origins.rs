@@ -2,7 +2,6 @@
 
 use ledgerline_client::{Level, TableTerms};
 use ledgerline_cluster::Plan;
-use ledgerline_harbor::claims_tables;
 use ledgerline_harbor::origin::LOADER;
 use serde_json::{Value, json};
 
@@ -10,7 +9,7 @@ use super::desk::{CLAIM, Desk, replacing, resource};
 use crate::common::TestCluster;
 use crate::common::changes::amend;
 use crate::common::tools::succeed;
-use crate::exchange::harbor_plan;
+use crate::exchange::{fewest_tables, harbor_plan};
 
 const LOADED: [&str; 10] = [
     "claim",
@@ -27,7 +26,7 @@ const LOADED: [&str; 10] = [
 
 async fn open_for_loading() -> Desk {
     let desk = Desk::beside(TestCluster::start(&Plan {
-        tables: claims_tables(false),
+        tables: fewest_tables(),
         ..harbor_plan(1, 8)
     }));
     let open = |table: &mut TableTerms| {
@@ -55,13 +54,13 @@ fn load(desk: &Desk, lines: impl IntoIterator<Item = Value>) {
 }
 
 async fn put_rules_in_force(desk: &Desk) {
-    amend(&desk.cluster, |terms| terms.tables = claims_tables(false)).await;
+    amend(&desk.cluster, |terms| terms.tables = fewest_tables()).await;
     desk.upgrade();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_mirror_that_has_run_during_the_loading_misses_nothing() {
-    let old = Desk::open_under(&Plan { tables: claims_tables(false), ..harbor_plan(1, 8) });
+    let old = Desk::open_under(&Plan { tables: fewest_tables(), ..harbor_plan(1, 8) });
     old.said(&format!("claim submit {CLAIM} --line 73721=1850 --as m7"));
     old.said(&format!("claim void {CLAIM} --as m7"));
     old.back_up_through("void/r0");
@@ -87,7 +86,7 @@ async fn a_mirror_that_has_run_during_the_loading_misses_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn loaded_claims_keep_their_offer_their_cover_and_their_order() {
-    let old = Desk::open_under(&Plan { tables: claims_tables(false), ..harbor_plan(1, 8) });
+    let old = Desk::open_under(&Plan { tables: fewest_tables(), ..harbor_plan(1, 8) });
     let key = |patient: &str, id: u8| format!("claim/r0/{patient}/m7/m0/{id}");
     // An earlier release gave a typed line no day.
     let undated = |claim: &str, procedure, cents| {
@@ -138,7 +137,7 @@ async fn loaded_claims_keep_their_offer_their_cover_and_their_order() {
 
 /// The `CLP01` of a correction with no reference, as an earlier release wrote them, that was paid at this `level`.
 async fn account_before_and_after_a_reload(level: Level) -> [String; 2] {
-    let plan = Plan { tables: claims_tables(false), ..harbor_plan(1, 8) };
+    let plan = Plan { tables: fewest_tables(), ..harbor_plan(1, 8) };
     let old = Desk::open_on(TestCluster::at_level(&plan, level));
     if !level.is_first() {
         old.said("claim upgrade --as m7");

@@ -120,7 +120,7 @@ fn a_claim_that_states_no_place_keeps_the_first() {
 
 #[test]
 fn without_pseudonyms_the_insurer_holds_a_claim_to_the_place_in_its_first_document() {
-    let tables = ledgerline_harbor::claims_tables(false);
+    let tables = crate::exchange::fewest_tables();
     let desk = Desk::open_under(&ledgerline_cluster::Plan { tables, ..Default::default() });
     let document = "\n\nNM1*85*2*H*****XX*1234567893~SBR*P~NM1*IL*1*LOVELL*ADA****MI*W1001~\
         NM1*PR*2*P*****PI*60054~CLM*A*1850***11:B:1~LX*1~SV1*HC:73721*1850*UN*1~";

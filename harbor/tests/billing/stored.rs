@@ -131,7 +131,7 @@ async fn stored_claims_are_settled_before_the_charter_is_amended() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stored_claim_that_is_voided_and_billed_anew_meets_the_deductible() {
     let (desk, claim) = (stored().await, "claim/r0/W1001/m7/m0/9");
-    let tables = [ledgerline_harbor::claims_tables(false), ledgerline_client::secrecy_tables(true)];
+    let tables = [crate::exchange::fewest_tables(), ledgerline_client::secrecy_tables(true)];
     adopt(&desk, tables.concat()).await;
     desk.said("claim upgrade --as m7");
     desk.said("claim void claim/r0/W1001/m7/m0/1 --as m7");
@@ -152,7 +152,7 @@ async fn a_stored_claim_that_is_voided_and_billed_anew_meets_the_deductible() {
 #[tokio::test(flavor = "multi_thread")]
 async fn claims_are_billed_and_settled_while_the_amendment_is_pending() {
     let desk = stored().await;
-    let tables = [ledgerline_harbor::claims_tables(false), ledgerline_client::secrecy_tables(true)];
+    let tables = [crate::exchange::fewest_tables(), ledgerline_client::secrecy_tables(true)];
     commit_ahead(&desk.cluster, 86_400, |terms| {
         terms.tables = tables.concat();
         terms.running_off.push("m0".into());
@@ -165,7 +165,7 @@ async fn claims_are_billed_and_settled_while_the_amendment_is_pending() {
 #[tokio::test(flavor = "multi_thread")]
 async fn stored_claims_are_settled_after_the_charter_is_amended() {
     let desk = stored().await;
-    let tables = [ledgerline_harbor::claims_tables(false), ledgerline_client::secrecy_tables(true)];
+    let tables = [crate::exchange::fewest_tables(), ledgerline_client::secrecy_tables(true)];
     adopt(&desk, tables.concat()).await;
     // A contract that has a calendar changes nothing for them.
     desk.said("claim contract m7 73721=100 --from 2999-01-01");

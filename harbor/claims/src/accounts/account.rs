@@ -4,13 +4,11 @@ use std::collections::BTreeSet;
 
 use ledgerline_x12::Room;
 
-use crate::documents::shown::Shown;
 use crate::documents::x12;
 use crate::documents::x12::Sender;
-use crate::store::notes::Name;
 use crate::{Claim, ClaimId, Day, Line, Story};
 
-/// In how many of its first months' lists a version is.
+/// How many of a line's first months count.
 const MONTHS: usize = 12;
 
 pub(crate) struct Account {
@@ -18,21 +16,21 @@ pub(crate) struct Account {
     pub is_split: bool,
     /// Then, its claims to this insurer that are near the entry's days.
     pub parts: Vec<Story>,
-    /// Its claims to any plan, of the same months.
-    pub plans: Vec<Story>,
+    /// If the entry bills a room: the claims to this insurer that do so near its days, under any of its names.
+    pub stays: Vec<Story>,
     /// That of a claim between the entry's parties.
     pub(super) id: ClaimId,
 }
 
 impl Account {
     pub fn is_empty(&self) -> bool {
-        self.parts.is_empty() && self.plans.is_empty()
+        self.parts.is_empty() && self.stays.is_empty()
     }
 
     /// Leaves out the claim that has a version with this `id`.
     pub fn without(mut self, id: &ClaimId) -> Account {
         self.parts.retain(|story| !story.has(id));
-        self.plans.retain(|story| !story.has(id));
+        self.stays.retain(|story| !story.has(id));
         self
     }
 
@@ -58,23 +56,6 @@ pub(super) fn numbers_of(versions: &[&Claim]) -> BTreeSet<String> {
         x12::passes_for_claim(&it.document) || (it.mark.is_none() && has_nights(&it.lines))
     });
     sent.filter_map(|it| it.reference.clone()).collect()
-}
-
-/// An account has a list for each month, so that none grows with the years.
-pub(super) fn lists_of(versions: &[&Claim]) -> BTreeSet<Name> {
-    let (numbers, mut lists) = (numbers_of(versions), BTreeSet::new());
-    for claim in versions {
-        let Some(number) = claim.reference.as_ref().filter(|it| numbers.contains(*it)) else {
-            continue;
-        };
-        lists.extend(lists_under(number, claim));
-    }
-    lists
-}
-
-pub(super) fn lists_under(number: &str, claim: &Claim) -> BTreeSet<Name> {
-    let months = BTreeSet::from_iter(Shown::or_bare(claim).days.into_iter().flat_map(months));
-    months.into_iter().take(MONTHS).map(|month| Name::of_all(&(number, month))).collect()
 }
 
 /// Those of a line's days, as `2030-01`. An undated line has one with no name.

@@ -1,7 +1,7 @@
 //! The account of FHIR Claims, which have no `CLM01`: a *part* is in that of the Claim that it is `associated` with.
 //!
 //! It may name any version of that Claim, or another part. So each part notes the Claim to which its own leads in the
-//! end, and is listed under that one too.
+//! end, and goes by that one too.
 
 use std::collections::BTreeSet;
 
@@ -9,13 +9,14 @@ use futures::future::try_join_all;
 use ledgerline_client::Transaction;
 
 use super::account::distinct;
-use super::lists;
+use super::care::Tag;
+use super::nearby::Nearby;
 use crate::documents::fhir;
 use crate::documents::fhir::Part;
 use crate::store::notes::{Name, Note, Pointer, alias};
 use crate::{Claim, ClaimId, Error, Story};
 
-/// The list of the parts of the Claim with this `number`.
+/// What the parts of the Claim with this `number` go by.
 fn parts_of(like: &ClaimId, number: u64) -> Name {
     Name::of_all(&("parts", like.numbered(number)))
 }
@@ -60,10 +61,11 @@ async fn heads(
 /// The other Claims in the account of an `entry`, and of the `versions` that it may replace.
 pub(super) async fn read(
     transaction: &Transaction,
-    id: &ClaimId,
+    nearby: &Nearby,
     entry: &Claim,
     versions: &[&Claim],
 ) -> Result<Vec<Story>, Error> {
+    let id = &nearby.id;
     let heads = BTreeSet::from_iter(heads(transaction, id, &[versions, &[entry]].concat()).await?);
     // A part may have been overtaken by those that name it.
     let named = versions.iter().copied().chain((!heads.is_empty()).then_some(entry));
@@ -72,9 +74,8 @@ pub(super) async fn read(
         [it.reference.clone(), fhir::id_of(&it.document).map(|id| format!("Claim/{id}"))]
     };
     let own = BTreeSet::from_iter(resources.flat_map(names).flatten().map(|it| Name::of(&it).id()));
-    let listing = &own | &heads;
-    let listed = listing.into_iter().map(|it| lists::read(transaction, parts_of(id, it), id));
-    let mut all = try_join_all(listed).await?.concat();
+    let wholes = (&own | &heads).into_iter().map(|it| Tag::of(&parts_of(id, it))).collect();
+    let mut all = nearby.in_plan(transaction, &wholes).await?;
     let found =
         try_join_all(heads.iter().map(|it| Story::find(transaction, id.numbered(*it)))).await?;
     all.extend(found.into_iter().flatten());
@@ -92,15 +93,15 @@ pub(super) async fn read(
     Ok(distinct(all))
 }
 
-/// The lists that a claim with these `versions` belongs on. It notes where the `first` of them leads.
-pub(super) async fn lists_for(
+/// The names that a claim with these `versions` has as a part. It notes where the `first` of them leads.
+pub(super) async fn names_for(
     transaction: &Transaction,
     first: &ClaimId,
     versions: &[&Claim],
-) -> Result<Vec<Name>, Error> {
+) -> Result<Vec<Tag>, Error> {
     let heads = heads(transaction, first, versions).await?;
     if let Some(farthest) = heads.last() {
         Note::Head(parts_of(first, first.id)).keep(transaction, farthest).await?;
     }
-    Ok(heads.into_iter().map(|number| parts_of(first, number)).collect())
+    Ok(heads.into_iter().map(|number| Tag::of(&parts_of(first, number))).collect())
 }

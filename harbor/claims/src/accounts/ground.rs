@@ -2,58 +2,9 @@
 
 use ledgerline_x12::{Figures, Kind, Stated};
 
-use super::overlap::{Days, coincide, is_one_service};
+use super::overlap::{coincide, is_one_service};
 use crate::documents::shown::Shown;
-use crate::{Claim, Line, Version};
-
-/// The modifiers which say that a service is not the day's first of its kind.
-const REPEATS: [&str; 3] = ["76", "77", "91"];
-
-/// A line of a claim, with its days.
-#[derive(Clone, Copy)]
-pub(super) struct Item<'a> {
-    pub line: &'a Line,
-    pub days: Option<Days>,
-    pub is_a_sum: bool,
-    pub is_denied: bool,
-}
-
-pub(super) fn items(claim: &Claim) -> Vec<Item<'_>> {
-    let Shown { days, sums, .. } = Shown::or_bare(claim);
-    let lines = claim.lines.iter().zip(days).zip(sums);
-    lines.map(|((line, days), is_a_sum)| Item { line, days, is_a_sum, is_denied: false }).collect()
-}
-
-pub(super) fn ruled(version: &Version) -> Vec<Item<'_>> {
-    let lines = items(&version.claim.record).into_iter().zip(version.lines());
-    let is_denied =
-        |ruling: Option<&crate::LineRuling>| ruling.is_some_and(|it| it.denial.is_some());
-    lines.map(|(item, (_, ruling))| Item { is_denied: is_denied(ruling), ..item }).collect()
-}
-
-impl Item<'_> {
-    fn has_the_days_of(&self, other: &Item) -> bool {
-        self.days.zip(other.days).is_none_or(|(own, its)| coincide(own, its))
-    }
-
-    /// Whether it bills the `other` again. A sum under a revenue code is of other charges, unless it has most of those.
-    pub fn bills(&self, other: &Item) -> bool {
-        let is_repeat = |it: &Item| it.line.modifiers.iter().any(|it| REPEATS.contains(&&**it));
-        is_one_service(self.line, other.line)
-            && self.has_the_days_of(other)
-            && is_repeat(self) <= is_repeat(other)
-            && (!self.is_a_sum || self.line.billed > other.line.billed / 2)
-    }
-
-    /// Whether a claim has more of it `now` than it had `before`, not counting what is denied.
-    pub fn is_gained(&self, before: &[Item], now: &[Item]) -> bool {
-        let units = |all: &[Item]| {
-            let own = all.iter().filter(|it| !it.is_denied && it.bills(self));
-            own.map(|it| u64::from(it.line.units.thousandths())).sum::<u64>()
-        };
-        units(now) > units(before)
-    }
-}
+use crate::{Claim, Version};
 
 /// What a `later` claim says of the plan in this `place`. A typed one says only what the last before it has left.
 fn stated(later: &Claim, place: u8) -> Stated {
@@ -66,41 +17,53 @@ fn stated(later: &Claim, place: u8) -> Stated {
     })
 }
 
-/// The denied lines of an `earlier` version that a `later` claim asks payment for, or else how the two differ.
-pub(super) fn denials_passed_on<'a>(
-    later: &Claim,
-    earlier: &'a Version,
-) -> Result<Vec<Item<'a>>, &'static str> {
-    let (own, its) = (items(later), ruled(earlier));
-    let figures = earlier.lines().zip(earlier.reductions()).map(|((_, ruling), reductions)| {
+/// What its plan has ruled on each line of a `version`.
+fn figures_of(version: &Version) -> Vec<Figures> {
+    let figures = version.lines().zip(version.reductions()).map(|((_, ruling), reductions)| {
         let all =
             reductions.iter().map(|(it, cents)| (it.group().code(), it.code(), (*cents).into()));
         let mut figures = Figures::of_adjustments(all);
         figures[Kind::Paid] = ruling.map_or(0, |it| it.benefit.into());
         figures
     });
-    let figures = Vec::from_iter(figures);
-    let most = |it: &Figures| it.share() + it[Kind::Declined] + it[Kind::Unbound];
+    figures.collect()
+}
 
-    // Each plan may have its own code for a service, or its own charge.
+/// The most that a later plan can be asked for.
+fn most(it: &Figures) -> i64 {
+    it.share() + it[Kind::Declined] + it[Kind::Unbound]
+}
+
+/// Which line of an `earlier` version each of a `later` claim's is, if it has them all.
+///
+/// Each plan may have its own code for a service, or its own charge.
+pub(super) fn lines_followed(later: &Claim, earlier: &Version) -> Option<Vec<usize>> {
+    let (its, figures) = (&earlier.claim.record.lines, figures_of(earlier));
+    let (own_shown, its_shown) = (Shown::or_bare(later), Shown::or_bare(&earlier.claim.record));
     let mut places = Vec::new();
-    for (turn, item) in own.iter().enumerate() {
-        let likeness = |at: &usize| {
-            let Line { procedure, billed, .. } = its[*at].line;
-            (*procedure == item.line.procedure, *billed == item.line.billed)
-        };
+    for (turn, line) in later.lines.iter().enumerate() {
+        let likeness =
+            |at: &usize| (its[*at].procedure == line.procedure, its[*at].billed == line.billed);
         let free = (0..its.len()).filter(|at| {
+            let days = own_shown.days[turn].zip(its_shown.days[*at]);
             !places.contains(at)
                 && likeness(at) != (false, false)
-                && item.has_the_days_of(&its[*at])
+                && days.is_none_or(|(own, its)| coincide(own, its))
         });
-        let best = free.max_by_key(|at| {
-            let is_in_turn = *at == turn && own.len() == its.len();
-            (likeness(at), its[*at].line == item.line, is_in_turn, most(&figures[*at]))
-        });
-        places.push(best.ok_or("does not have each of this claim's services and days")?);
+        places.push(free.max_by_key(|at| {
+            let is_in_turn = *at == turn && later.lines.len() == its.len();
+            let is_alike = (its[*at] == *line, is_one_service(&its[*at], line));
+            (likeness(at), is_alike, is_in_turn, most(&figures[*at]))
+        })?);
     }
+    Some(places)
+}
 
+/// Says how a `later` claim differs from the ruling on an `earlier` version, if it does.
+pub(super) fn require_its_figures(later: &Claim, earlier: &Version) -> Result<(), &'static str> {
+    let places = lines_followed(later, earlier);
+    let places = places.ok_or("does not have each of this claim's services and days")?;
+    let figures = figures_of(earlier);
     let Stated { paid, share, left, lines } = stated(later, earlier.claim.record.place_in_order());
     let (sum, whole): (Figures, Figures) =
         (places.iter().map(|at| figures[*at]).sum(), figures.iter().copied().sum());
@@ -119,7 +82,5 @@ pub(super) fn denials_passed_on<'a>(
     {
         return Err("has left the patient another amount than this claim says");
     }
-    let asked = places.iter().zip(later.left.iter().flatten()).filter(|(_, left)| **left > 0);
-    let denied = asked.filter(|(at, _)| its[**at].is_denied && most(&figures[**at]) > 0);
-    Ok(denied.map(|(at, _)| its[*at]).collect())
+    Ok(())
 }

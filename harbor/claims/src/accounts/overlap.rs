@@ -32,7 +32,7 @@ struct Service<'a> {
     discharge: Option<Day>,
 }
 
-const ALWAYS: Days = (Day::FIRST, Day::LAST);
+pub(super) const ALWAYS: Days = (Day::FIRST, Day::LAST);
 
 /// Those of the last of a claim's `versions`, but for the lines that have been `ruled` to be denied.
 fn services<'a>(versions: &[&'a Claim], ruled: &[LineRuling]) -> Vec<Service<'a>> {
@@ -72,11 +72,6 @@ fn billed(claim: &Claim) -> Vec<Service<'_>> {
     services(&[claim], &[])
 }
 
-/// The same lines of one version alone, each with its days.
-pub(super) fn payable<'a>(claim: &'a Claim, ruled: &[LineRuling]) -> Vec<(&'a Line, Days)> {
-    services(&[claim], ruled).iter().map(|it| (it.line, it.days)).collect()
-}
-
 /// Those that have been paid, or still may be.
 fn standing(story: &Story) -> Vec<Service<'_>> {
     match story.latest() {
@@ -89,7 +84,7 @@ fn period(services: &[Service]) -> Option<Days> {
     services.iter().map(|it| it.days).reduce(span)
 }
 
-fn span(one: Days, other: Days) -> Days {
+pub(super) fn span(one: Days, other: Days) -> Days {
     (one.0.min(other.0), one.1.max(other.1))
 }
 
@@ -125,7 +120,8 @@ pub(super) fn is_a_reading(line: &Line) -> bool {
 
 /// A modifier may have been added since, but a left knee is no right one.
 fn are_alike(one: &Line, other: &Line) -> bool {
-    let is_within = |one: &Line, it: &Line| one.modifiers.iter().all(|m| it.modifiers.contains(m));
+    let has = |line: &Line, one: &String| line.modifiers.iter().any(|it| it.eq_ignore_ascii_case(one));
+    let is_within = |one: &Line, line: &Line| one.modifiers.iter().all(|it| has(line, it));
     one.procedure == other.procedure && (is_within(one, other) || is_within(other, one))
 }
 
@@ -406,7 +402,7 @@ impl Account {
                 && change.newly(bill_one_night, &standing(it))
         };
         // Of a bill that has been erased, only the codes are known.
-        for story in self.plans.iter().filter(|it| it.latest().id.coverage() == self.id.coverage())
+        for story in self.stays.iter().filter(|it| it.latest().id.coverage() == self.id.coverage())
         {
             let Version { id, claim, .. } = story.latest();
             if claim.record.unopened.is_some() && change.newly(both_have_rooms, &standing(story)) {
@@ -423,7 +419,7 @@ impl Account {
             .chain(bills.iter().filter(|_| !is_typed))
             .copied()
             .find(|it| change.repeats(it, &bills, &late));
-        let other = repeated.or_else(|| self.parts.iter().chain(&self.plans).find(has_its_nights));
+        let other = repeated.or_else(|| self.parts.iter().chain(&self.stays).find(has_its_nights));
         other.map_or(Ok(()), |it| Err(Error::BilledTwice(it.latest().id.id)))
     }
 }

@@ -1,97 +1,184 @@
-//! The pass of the [upgrade](crate::upgrade) over claims to later plans that were stored with no link.
+//! The passes of the [upgrade](crate::upgrade) that build a hospital's records from its stored claims.
+//!
+//! A stored claim cannot be given a doubt, so whatever the records do not clear is a finding.
 
-use futures::future::try_join_all;
-use ledgerline_client::{Level, Transaction};
+use std::collections::BTreeMap;
 
-use super::account::Account;
-use super::ground::items;
-use super::later::{link, resting_on};
+use ledgerline_client::{Level, Options, Transaction};
+
+use super::care::{Entry, Tag, names, services};
+use super::chain::Chain;
+use super::checking::{enter, fate_of, judge, with_parts};
+use super::decision::{Fates, Verdict};
+use super::later::{join, require_ground, resting_on};
+use super::records::{self, Sheet};
 use crate::documents::fhir;
-use crate::store::pass::{Pass, Visit};
-use crate::store::source::opened_claim;
-use crate::{Claim, ClaimId, Error, HOSPITAL, INSURER, Record, Story, Version};
+use crate::model::tables::{care_recorded_since, is_expelled};
+use crate::store::pass::{Pass, Visit, raised_to};
+use crate::store::source::{opened_claim, opened_lineage};
+use crate::{Claim, ClaimId, Dated, Error, HOSPITAL};
 
-pub(crate) const LINKS: Pass = Pass {
-    name: "links",
+/// An earlier release's program enters nothing, and only level 4 stops it.
+pub(crate) const ENTRIES: Pass = Pass {
+    name: "entries",
     role: HOSPITAL,
     needless_from: Level::THIRD,
-    visit: |visit| Box::pin(link_or_list(visit)),
+    anew_since: |charter| care_recorded_since(charter).max(raised_to(charter, Level::FOURTH)),
+    is_whole: false,
+    visit: |visit| Box::pin(enter_version(visit)),
 };
 
-async fn link_or_list(visit: &Visit<'_>) -> Result<Option<String>, Error> {
+/// What a claim follows may have changed, though the claim has not.
+pub(crate) const LINKS: Pass =
+    Pass { name: "chains", is_whole: true, visit: |visit| Box::pin(link_or_list(visit)), ..ENTRIES };
+
+/// It is the last, so a hospital bills once this has run.
+pub(crate) const CHECKS: Pass =
+    Pass { name: "checks", visit: |visit| Box::pin(check(visit)), ..LINKS };
+
+async fn claim_of(visit: &Visit<'_>) -> Result<Dated<Claim>, Error> {
     let id = &visit.id;
-    let claim = visit.sealed.read(|it| async move { opened_claim(&it, id).await }).await?.record;
-    if visit.stage.is_void() || claim.is_reopened || claim.place_in_order() == 1 {
+    visit.sealed.read(|it| async move { opened_claim(&it, id).await }).await
+}
+
+/// Runs the `work` on the visited version's chain, and enters that as it then is.
+///
+/// Each stored version also goes by its member id, since an earlier release asked for no account number.
+async fn with_chain<Work: Future<Output = Result<Option<String>, Error>> + Send>(
+    visit: &Visit<'_>,
+    claim: Dated<Claim>,
+    work: impl Fn(Transaction, Chain) -> Work + Send + Sync,
+) -> Result<Option<String>, Error> {
+    let (client, id, work) = (visit.client, &visit.id, &work);
+    let revealed = &id.clone().revealed(client.vault()).await?;
+    // Many may have one account.
+    let sheets = Sheet::all(&names(revealed, &claim.record), services(&[claim]).iter().map(|it| it.days));
+    let batch_on = sheets.first().map(|it| it.queue_key(client));
+    let work = |transaction: Transaction| async move {
+        let chain = chain_of(&transaction, id).await?;
+        let finding = work(transaction.clone(), chain).await?;
+        enter(&transaction, &chain_of(&transaction, id).await?).await?;
+        Ok(finding)
+    };
+    match client.transact_with(Options { batch_on, ..visit.options.clone() }, work).await {
+        Err(Error::Refused(why)) => Ok(Some(format!("no claim is checked against it: {why}"))),
+        saved => Ok(saved?.value),
+    }
+}
+
+async fn chain_of(transaction: &Transaction, id: &ClaimId) -> Result<Chain, Error> {
+    let mut chain = with_parts(transaction, id, &opened_lineage(transaction, id).await?).await?;
+    for party in &mut chain.entry.chain {
+        party.names.insert(party.member);
+    }
+    Ok(chain)
+}
+
+async fn enter_version(visit: &Visit<'_>) -> Result<Option<String>, Error> {
+    let (id, claim) = (&visit.id, claim_of(visit).await?);
+    if claim.record.is_reopened {
         return Ok(None);
     }
-    visit.transact(|transaction| async move { link_to_each(&transaction, id).await }).await
+    let work = |transaction: Transaction, _| async move {
+        records::note_key(&transaction, id);
+        // An earlier release kept a link only beside the earlier claim.
+        for later in resting_on(&transaction, id).await? {
+            join(&transaction, id, &later).await?;
+        }
+        Ok(None)
+    };
+    with_chain(visit, claim, work).await
 }
 
-/// Links it to one claim in each earlier place, or tells of the last that it no longer agrees with.
-async fn link_to_each(transaction: &Transaction, id: &ClaimId) -> Result<Option<String>, Error> {
-    let later = Version::read(transaction, id.clone()).await?;
-    let (claim, mut finding) = (&later.claim.record, None);
-    let all = candidates(transaction, &later).await?;
-    for place in (1..claim.place_in_order()).filter(|_| later.void.is_none()) {
-        let mut unlike = None;
-        for story in all.iter().filter(|it| it.first().place_in_order() == place) {
-            let earlier = &story.latest().id;
-            if !story.claims().any(|it| share_care(claim, it)) {
-                continue;
-            }
-            let stored = earlier.stored(transaction.vault()).await?;
-            let linked = match resting_on(transaction, &stored).await?.contains(id) {
-                true => Ok(()),
-                false => link(transaction, id, claim, earlier).await.map(drop),
-            };
-            match linked {
-                Err(Error::Unfounded { why, .. }) => unlike = Some((earlier.claim_key(), why)),
-                linked => {
-                    unlike = linked.map(|()| None)?;
-                    break;
-                }
+async fn link_or_list(visit: &Visit<'_>) -> Result<Option<String>, Error> {
+    if visit.stage.is_void() {
+        return Ok(None);
+    }
+    let (id, claim) = (&visit.id, claim_of(visit).await?);
+    if claim.record.is_reopened || claim.record.place_in_order() == 1 {
+        return Ok(None);
+    }
+    let (later, is_frozen) = (&claim.record.clone(), is_expelled(visit.client, &id.payer));
+    let work = |transaction: Transaction, chain: Chain| async move {
+        let finding = match chain.withdrawn.first() {
+            Some(gone) => Some((gone.clone(), "has been corrected or voided")),
+            None => link_to_each(&transaction, id, later, &chain.entry).await?,
+        };
+        let Some((other, why)) = finding.filter(|_| !is_frozen) else { return Ok(None) };
+        let key = other.shown(transaction.vault()).await?.claim_key();
+        Ok(Some(format!("it may follow {key}, which {why}: correct or void it")))
+    };
+    with_chain(visit, claim, work).await
+}
+
+/// In each earlier place where a `later` claim follows nothing, links it to the one claim that has its care and figures.
+/// Gives a claim that it may follow and has not been linked to, with the reason.
+async fn link_to_each(
+    transaction: &Transaction,
+    id: &ClaimId,
+    later: &Claim,
+    own: &Entry,
+) -> Result<Option<(ClaimId, &'static str)>, Error> {
+    let (vault, named) = (transaction.vault(), fhir::claims_followed(&later.document));
+    let like = &id.clone().revealed(vault).await?;
+    let mut places = BTreeMap::<u8, Vec<ClaimId>>::new();
+    for other in records::read(transaction, &Sheet::of(own)).await? {
+        if own.services().any(|it| other.services().any(|other| it.collides_with(other))) {
+            let found = records::find(transaction, other.own(), like).await?;
+            places.entry(other.own().place).or_default().extend(found);
+        }
+    }
+    // The claims that its ClaimResponses name are the only ones in their places.
+    for other in named.iter().filter(|it| it.provider == id.provider) {
+        let found = async { opened_claim(transaction, &other.stored(vault).await?).await };
+        match found.await {
+            Err(Error::Missing(_)) => {}
+            found => {
+                places.insert(found?.record.place_in_order(), vec![other.stored(vault).await?]);
             }
         }
-        finding = unlike.or(finding);
     }
-    Ok(finding.map(|(key, why)| format!("it may follow {key}, which {why}: correct or void it")))
+    places.retain(|place, _| *place < own.own().place && own.chain.iter().all(|it| it.place != *place));
+
+    let mut finding = None;
+    for others in places.into_values() {
+        let (mut fit, mut unfit) = (Vec::new(), None);
+        for other in others {
+            match require_ground(transaction, id, later, &other).await {
+                Err(Error::Unfounded { why, .. }) => unfit = unfit.or(Some((other, why))),
+                sound => fit.push(sound.map(|()| other)?),
+            }
+        }
+        match &fit[..] {
+            [] => finding = unfit.or(finding),
+            [one] => join(transaction, one, id).await?,
+            [one, ..] => finding = Some((one.clone(), "is one of several that have its figures")),
+        }
+    }
+    Ok(finding)
 }
 
-fn share_care(one: &Claim, other: &Claim) -> bool {
-    let own = items(one);
-    items(other).iter().any(|it| own.iter().any(|own| own.bills(it)))
-}
-
-/// The claims that its ClaimResponses name, those of its account, and those with its id for the patient.
-async fn candidates(transaction: &Transaction, later: &Version) -> Result<Vec<Story>, Error> {
-    let (id, claim) = (&later.id, &later.claim.record);
-    let mut ids = fhir::claims_followed(&claim.document);
-    ids.retain(|it| it.provider == id.provider);
-    let members = &transaction.client().charter().terms().members;
-    let payers =
-        Vec::from_iter(members.iter().filter(|it| it.role == INSURER).map(|it| it.name.clone()));
-    let scan = async |payer: String| match (ClaimId { payer, ..id.clone() })
-        .stored(transaction.vault())
-        .await
-    {
-        Ok(like) => Ok(transaction.scan_aside(like.prefix(Claim::NAME)).await?),
-        // That insurer has made this hospital no offer.
-        Err(Error::Missing(_)) => Ok(Vec::new()),
-        Err(error) => Err(error),
+async fn check(visit: &Visit<'_>) -> Result<Option<String>, Error> {
+    if visit.stage.is_void() {
+        return Ok(None);
+    }
+    let (id, claim) = (&visit.id, claim_of(visit).await?);
+    if claim.record.is_reopened {
+        return Ok(None);
+    }
+    let is_held = claim.record.has_rival;
+    let work = |transaction: Transaction, chain: Chain| async move {
+        // Its insurer has been told, or the last pass has listed it.
+        if is_held || !chain.withdrawn.is_empty() {
+            return Ok(None);
+        }
+        let fates = Fates([(Tag::of_key(id), fate_of(&transaction, id).await?)].into());
+        let Some((verdict, other)) = judge(&transaction, &chain, fates).await? else {
+            return Ok(None);
+        };
+        let how = if verdict == Verdict::InDoubt { "may bill" } else { "bills" };
+        let (number, payer) = (other.number, other.payer);
+        Ok(Some(format!("it {how} the same care as claim {number} to {payer}: correct or void one")))
     };
-    let has_a_code =
-        |it: Claim| it.lines.iter().any(|a| claim.lines.iter().any(|b| a.procedure == b.procedure));
-    for row in try_join_all(payers.into_iter().map(scan)).await?.concat() {
-        let other = ClaimId::from_key(&row.key)
-            .filter(|_| Claim::from_value(&row.value).is_some_and(has_a_code));
-        let Some(other) = other else { continue };
-        // Only those with its care become part of the transaction.
-        let value = crate::opened(transaction.vault(), &row.key, row.value).await?.0;
-        ids.extend(
-            Claim::from_value(&value).is_some_and(|it| share_care(claim, &it)).then_some(other),
-        );
-    }
-    let found = try_join_all(ids.into_iter().map(|id| Story::find(transaction, id))).await?;
-    let plans = Account::read(transaction, id, claim, &[claim]).await?.plans;
-    Ok(found.into_iter().flatten().chain(plans).collect())
+    with_chain(visit, claim, work).await
 }

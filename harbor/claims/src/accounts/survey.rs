@@ -5,11 +5,9 @@
 
 use ledgerline_client::{Level, Transaction};
 
-use super::account::Account;
 use super::associated::note_id;
 use super::numbers;
-use super::rivals::Rivals;
-use crate::store::notes::{Name, Note};
+use crate::store::notes::{Name, Note, keys_noted_since};
 use crate::store::pass::{Pass, Visit};
 use crate::store::source::{first_id, opened_claim, opened_lineage};
 use crate::{ClaimId, Error, HOSPITAL};
@@ -18,6 +16,8 @@ pub(crate) const NOTES: Pass = Pass {
     name: "notes",
     role: HOSPITAL,
     needless_from: Level::THIRD,
+    anew_since: keys_noted_since,
+    is_whole: false,
     visit: |visit| Box::pin(write_notes(visit)),
 };
 
@@ -34,7 +34,7 @@ async fn write_notes(visit: &Visit<'_>) -> Result<Option<String>, Error> {
         return Ok(None);
     }
     let first = &first_id(id, lineage).revealed(visit.client.vault()).await?;
-    let (first, claim) = (&lineage[lineage.len() - 1].with(first), &lineage[0].record);
+    let claim = &lineage[0].record;
     let work = |transaction: Transaction| async move {
         // It would be refused if it were empty.
         transaction.get(id.claim_key()).await?;
@@ -44,10 +44,9 @@ async fn write_notes(visit: &Visit<'_>) -> Result<Option<String>, Error> {
             sharing(id, &number).keep(&transaction, ()).await?;
         }
         if claim.replaces.is_none() && claim.mark.is_some() {
-            note_id(&transaction, first.record, &claim.document).await?;
+            note_id(&transaction, first, &claim.document).await?;
         }
-        Rivals::of(claim).enter(&transaction, first, claim.place_in_order()).await?;
-        Account::join(&transaction, first.clone(), versions).await
+        Ok(())
     };
     visit.transact(work).await.map(|()| None)
 }

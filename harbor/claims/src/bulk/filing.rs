@@ -2,8 +2,9 @@
 //!
 //! Originals do not bear on each other unless they share a name, so those to one insurer share a transaction. Any
 //! other bill has one of its own, and waits for those before it that have its patient or one of its names.
+//! An original is also in order with those whose care is on one of its sheets, unless they share a transaction.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
@@ -14,7 +15,10 @@ use ledgerline_client::{Client, Options, Pace, Transaction, in_parallel};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::accounts::delivery::Purpose;
-use crate::accounts::survey;
+use crate::accounts::care::{self, Tag};
+use crate::accounts::records::Sheet;
+use crate::accounts::stored::CHECKS;
+use crate::documents::shown::Shown;
 use crate::documents::fhir;
 use crate::store::notes::Name;
 use crate::{Bill, Billed, Bills, Error, Obstacles, Operation};
@@ -71,15 +75,25 @@ impl Bill {
             .chain(self.submit.reference.as_deref().map(Name::of))
             .chain(self.aliases.iter().copied())
     }
+
+    /// What its patient goes by, with the claims that it follows, and the sheets that its own names have for its days.
+    fn care(&self) -> (BTreeSet<Tag>, Vec<Sheet>) {
+        let draft = self.submit.draft();
+        let mut names = care::names(self.id(), &draft);
+        let sheets = Sheet::all(&names, Shown::or_bare(&draft).days.into_iter().flatten());
+        names.extend(self.submit.after().iter().chain([self.id()]).map(Tag::of_member));
+        (names, sheets)
+    }
 }
 
 fn steps(all: &[Bills]) -> Vec<Step> {
     let (mut steps, mut open) = (Vec::<Step>::new(), HashMap::<&str, usize>::new());
     let (mut named, mut patients) =
-        (BTreeMap::<Name, usize>::new(), HashMap::<&str, History>::new());
+        (BTreeMap::<Name, usize>::new(), BTreeMap::<Tag, History>::new());
+    let mut entered = BTreeMap::<Sheet, usize>::new();
     for (place, Bills(bills)) in all.iter().enumerate() {
         let original = match &bills[..] {
-            // An interim bill scans its patient's claims.
+            // An interim bill reads its account's claims.
             [bill] if bill.copy_of.is_some() || bill.shares.is_some() => None,
             [bill] if bill.purpose == Purpose::Original => Some(bill),
             _ => None,
@@ -87,7 +101,10 @@ fn steps(all: &[Bills]) -> Vec<Step> {
         let mut after = Vec::from_iter(
             bills.iter().flat_map(Bill::names).filter_map(|it| named.get(&it).copied()),
         );
-        for history in bills.iter().filter_map(|bill| patients.get(&*bill.id().patient)) {
+        let (names, sheets): (Vec<_>, Vec<_>) = bills.iter().map(Bill::care).unzip();
+        let (names, sheets) = (BTreeSet::from_iter(names.into_iter().flatten()), sheets.concat());
+        let beside = Vec::from_iter(sheets.iter().filter_map(|it| entered.get(it).copied()));
+        for history in names.iter().filter_map(|name| patients.get(name)) {
             after.extend(history.last_change);
             after.extend(history.originals_since.iter().filter(|_| original.is_none()));
         }
@@ -99,17 +116,19 @@ fn steps(all: &[Bills]) -> Vec<Step> {
             step.places.len() < TOGETHER
                 && step.bytes + bytes <= TOGETHER_BYTES
                 && after.iter().all(|it| it < number)
+                && beside.iter().all(|it| it <= number)
         });
         let number = joined.unwrap_or(steps.len());
         steps.resize_with(steps.len().max(number + 1), Step::default);
         steps[number].places.push(place);
         steps[number].bytes += bytes;
-        steps[number].after.extend(after);
+        steps[number].after.extend(after.into_iter().chain(beside).filter(|it| *it != number));
 
         open.extend(payer.map(|payer| (payer, number)));
         named.extend(bills.iter().flat_map(Bill::names).map(|name| (name, number)));
-        for bill in bills {
-            let history = patients.entry(&bill.id().patient).or_default();
+        entered.extend(sheets.into_iter().map(|sheet| (sheet, number)));
+        for name in names {
+            let history = patients.entry(name).or_default();
             match original {
                 Some(_) => history.originals_since.push(number),
                 None => {
@@ -160,7 +179,7 @@ impl Filing {
 
     /// Refuses a whole file, where each of its bills would be refused until the [upgrade](crate::upgrade) has run.
     pub async fn require_upgraded(client: &Client, options: Options) -> Result<(), Error> {
-        survey::NOTES.require_ahead(client, options).await
+        CHECKS.require_ahead(client, options).await
     }
 
     /// Saves them, and gives the outcome of each, in their order. One that fails stops no other.

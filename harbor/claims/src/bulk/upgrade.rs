@@ -5,16 +5,16 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_client::{Client, Level, Listing, Options, Outage, Transaction};
+use ledgerline_client::{Charter, Client, Level, Listing, Options, Outage, Transaction};
 use serde::Serialize;
 
-use crate::accounts::{stored, survey};
+use crate::accounts::{records, stored, survey};
 use crate::operations::duplicates;
 use crate::plans::counting;
 use crate::store::notes::{create_missing, last_of};
 use crate::store::pass::{Pass, Visit};
 use crate::store::sealed::Renewed;
-use crate::{ClaimId, Error, Stage, claims_at};
+use crate::{ClaimId, Error, HOSPITAL, Stage, claims_at};
 
 /// In the order in which they run.
 const PASSES: &[Pass] = &[
@@ -22,7 +22,9 @@ const PASSES: &[Pass] = &[
     survey::SHARED_NUMBERS,
     counting::DEDUCTIBLES,
     duplicates::SERVICES,
+    stored::ENTRIES,
     stored::LINKS,
+    stored::CHECKS,
 ];
 
 const PAGE: usize = 1_000;
@@ -65,12 +67,17 @@ impl Upgrade {
         options: Options,
         mut tell: impl FnMut(Progress),
     ) -> Result<(), Error> {
-        if client.governing_charter().await?.level() < Level::SECOND {
+        // It does not count for an amendment that takes effect meanwhile.
+        let charter = client.governing_charter().await?;
+        if charter.level() < Level::SECOND {
             return Err(Error::Ledger(Outage::FirstLevel.into()));
+        }
+        if client.role() == Some(HOSPITAL) {
+            records::require_kept(client)?;
         }
         let sealed = Renewed::new(client.snapshot_of_all().await?);
         for pass in PASSES.iter().filter(|it| client.role() == Some(it.role)) {
-            let walk = Walk { client, options: &options, sealed: &sealed, pass, upgrade: self };
+            let walk = Walk { client, charter, options: &options, sealed: &sealed, pass, upgrade: self };
             walk.run(&mut tell).await?;
         }
         Ok(())
@@ -79,6 +86,7 @@ impl Upgrade {
 
 struct Walk<'a> {
     client: &'a Client,
+    charter: &'a Charter,
     options: &'a Options,
     sealed: &'a Renewed,
     pass: &'static Pass,
@@ -112,12 +120,15 @@ impl Walk<'_> {
                 }
             }
         }
+        if self.pass.is_whole {
+            self.keep(saved, borsh::to_vec(&Reached::default()).expect("it fits in memory")).await?;
+        }
         self.keep("done", Vec::new()).await
     }
 
     /// A claim that can never be read must not stop its member's billing for good, so that is only a finding.
     async fn visit(&self, id: ClaimId, stage: Stage) -> Result<Option<Finding>, Error> {
-        let Walk { client, options, sealed, pass, upgrade } = *self;
+        let Walk { client, options, sealed, pass, upgrade, .. } = *self;
         let visit = Visit { client, options, sealed, id, stage };
         let finding = match (pass.visit)(&visit).await {
             Err(error @ Error::Locked(_)) if !upgrade.skip_locked => return Err(error),
@@ -134,14 +145,14 @@ impl Walk<'_> {
     /// The last record of progress, and how many there are.
     async fn read_progress(&self) -> Result<(Option<Reached>, u32), Error> {
         let work = |transaction: Transaction| async move {
-            last_of(|number| transaction.get(self.pass.key(self.client, number))).await
+            last_of(|number| transaction.get(self.pass.key(self.client, self.charter, number))).await
         };
         let (last, count) = self.client.transact_with(self.options.clone(), work).await?.value;
         Ok((last.and_then(|it| borsh::from_slice(&it).ok()), count))
     }
 
     async fn keep(&self, record: impl std::fmt::Display, value: Vec<u8>) -> Result<(), Error> {
-        let record = (self.pass.key(self.client, record), value.into());
+        let record = (self.pass.key(self.client, self.charter, record), value.into());
         create_missing(self.client, self.options.clone(), &[record]).await
     }
 }

@@ -8,6 +8,8 @@ use ledgerline_client::Vault;
 use ledgerline_client::secrecy::Locked;
 use ledgerline_x12::{Charge, Extent, Findings, Remainder, Room};
 
+use super::fhir::elements::is_code;
+use super::fhir::resource::Item;
 use super::{fhir, x12};
 use crate::{Cents, Claim, ClaimId, Dated, Day, Error, Line, Response};
 
@@ -17,7 +19,7 @@ const REOPENED: &str =
 const PASSED_ON: &str = "it leaves the patient less than the next plan has been billed for, so the hospital must correct that claim";
 
 const RIVAL: &str =
-    "its hospital has billed another insurer, in the same place, for what may be the same care";
+    "its hospital has billed another insurer, or this one on another claim, for what may be the same care";
 
 /// What a claim and its document say together.
 pub(crate) struct Shown {
@@ -29,6 +31,8 @@ pub(crate) struct Shown {
     pub days: Vec<Option<(Day, Day)>>,
     /// The kind of room that each line bills, if any.
     pub rooms: Vec<Option<Room>>,
+    /// What the document calls each line's service. A directory may have given the line itself another name.
+    pub codes: Vec<Vec<String>>,
     /// Whether each line has only a revenue code, and so adds up any number of charges.
     pub sums: Vec<bool>,
     /// Each line's, if it has come in an 837I.
@@ -58,7 +62,8 @@ impl Shown {
             remainder: None,
             days,
             rooms: vec![None; lines.len()],
-            sums: lines.iter().map(|it| it.procedure.len() <= 4).collect(),
+            codes: vec![Vec::new(); lines.len()],
+            sums: lines.iter().map(|it| is_revenue_code(&it.procedure)).collect(),
             revenue_codes: vec![None; lines.len()],
             period: None,
             discharge: None,
@@ -84,6 +89,7 @@ impl Shown {
         let findings = if fhir::passes_for_claim(&claim.document) {
             let resource = fhir::shown_by(claim).map_err(Error::Document)?;
             let findings = resource.findings(procedures);
+            shown.codes = resource.item.iter().map(codes_of).collect();
             shown.has_bad_day |= resource.check_days().is_err();
             (shown.place, shown.remainder) = (Some(resource.place), resource.remainder);
             findings
@@ -94,12 +100,7 @@ impl Shown {
             shown.revenue_codes = sent.services.iter().map(|it| it.revenue_code.clone()).collect();
             shown.uncovered_units =
                 sent.services.iter().map(|it| it.uncovered_thousandths).collect();
-            // A directory may have given the code another name.
-            shown
-                .sums
-                .iter_mut()
-                .zip(&sent.services)
-                .for_each(|(is, it)| *is |= it.procedure.len() <= 4);
+            shown.codes = sent.services.iter().map(|it| vec![it.procedure.clone()]).collect();
             shown.place = Some(x12::place(&sent));
             shown.remainder = sent.earlier.map(|earlier| earlier.remainder);
             findings
@@ -111,6 +112,9 @@ impl Shown {
         } else {
             return Ok(shown);
         };
+        for (is_a_sum, codes) in shown.sums.iter_mut().zip(&shown.codes).filter(|it| !it.1.is_empty()) {
+            *is_a_sum = codes.iter().all(|it| is_revenue_code(it));
+        }
         shown.add(findings);
         if shown.offered_days(claim) != shown.days {
             let doubt = "its rooms reach beyond the days that it states, where another offer may price them";
@@ -234,6 +238,18 @@ impl Shown {
         };
         Err(Error::Document(why.into()))
     }
+}
+
+fn is_revenue_code(code: &str) -> bool {
+    code.len() <= 4 && code.bytes().all(|it| it.is_ascii_digit())
+}
+
+/// As in an 837, an item goes by its revenue code only if it has no other.
+fn codes_of(item: &Item) -> Vec<String> {
+    let all = item.product_or_service.codings().chain(item.revenue.codings());
+    let all = all.filter(|(system, _)| is_code(*system)).map(|(_, code)| code.to_owned());
+    let (revenue, others): (Vec<_>, Vec<_>) = all.partition(|it| is_revenue_code(it));
+    if others.is_empty() { revenue } else { others }
 }
 
 /// Of a line that has no document.

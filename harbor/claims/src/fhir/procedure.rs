@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::documents::fhir::elements::Concept;
+use crate::documents::fhir::elements::{Concept, is_code};
 use crate::documents::fhir::flaw::Flaw;
 use crate::documents::fhir::resource::Item;
 use crate::{Directory, Procedure};
@@ -21,13 +21,6 @@ const REVENUE_CODES: [&str; 3] = [
     "http://www.nubc.org/CodeSystem/RevenueCodes",
     "urn:oid:2.16.840.1.113883.6.301.3",
 ];
-
-/// The ends of the systems by which FHIR says that there is no code.
-const NO_CODE: [&str; 2] = ["/data-absent-reason", "/v3-NullFlavor"];
-
-fn is_code(system: Option<&str>) -> bool {
-    system.is_none_or(|it| !NO_CODE.iter().any(|end| it.ends_with(end)))
-}
 
 /// As in an 837, an item is priced by its revenue code only if it has no other. A code that the directory lists counts
 /// before a standard one.

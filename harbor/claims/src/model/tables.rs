@@ -17,7 +17,7 @@ pub fn tables() -> Vec<TableTerms> {
     tables
 }
 
-/// The tables that a charter needs for Harbor to run on it.
+/// The tables of claims, and of what they are priced by.
 pub fn claims_tables(with_pseudonyms: bool) -> Vec<TableTerms> {
     let mut text = include_str!("../../tables.toml").to_owned();
     if !with_pseudonyms {
@@ -30,11 +30,16 @@ pub fn claims_tables(with_pseudonyms: bool) -> Vec<TableTerms> {
     TableTerms::from_toml(&text).expect("Harbor's tables are well-formed")
 }
 
-/// The tables of the empty records that refunds and links leave, and of what members note in a region.
+/// The tables of the empty records that refunds and links leave, and of what members note of their claims.
 pub fn trace_tables(with_pseudonyms: bool) -> Vec<TableTerms> {
     let patient = if with_pseudonyms { "~{patient}" } else { "{patient}" };
     let text = include_str!("../../traces.toml").replace("~{patient}", patient);
-    TableTerms::from_toml(&text).expect("Harbor's tables are well-formed")
+    [TableTerms::from_toml(&text).expect("Harbor's tables are well-formed"), care_tables()].concat()
+}
+
+/// The tables of a hospital's record of its care, which are the last of the [`trace_tables`].
+pub fn care_tables() -> Vec<TableTerms> {
+    TableTerms::from_toml(include_str!("../../care.toml")).expect("Harbor's tables are well-formed")
 }
 
 /// Whether the charter in force has a field, which one that has yet to be amended may lack.
@@ -48,6 +53,17 @@ pub(crate) fn kept_since(charter: &Charter, table: &str, end: &str) -> Option<Sy
     let is_it = |it: &TableTerms| it.name() == table && it.pattern.ends_with(end);
     let has_it = |version: &&Charter| version.terms().tables.iter().any(is_it);
     Some(charter.chain().take_while(has_it).last()?.begins().date())
+}
+
+/// Since when a charter has had the tables for a hospital's record of its care, if it has them.
+pub(crate) fn care_recorded_since(charter: &Charter) -> Option<SystemTime> {
+    let sheets = kept_since(charter, "billed", "/{care_digest}")?;
+    Some(sheets.max(kept_since(charter, "keynote", "/{claim_digest}")?))
+}
+
+pub(crate) fn is_expelled(client: &Client, name: &str) -> bool {
+    let charter = client.charter().at(client.now());
+    charter.member_named(name).is_some_and(|it| charter.in_good_standing(it).is_none())
 }
 
 /// Has every shard keep a copy of the contracts and the keys among `tables`. A ruling then needs only the

@@ -13,6 +13,7 @@ use super::duplicates::Duplicates;
 use super::operation::expect;
 use super::running_off;
 use super::subjects::respelt;
+use crate::accounts::records;
 use crate::documents::pricing;
 use crate::documents::shown::Shown;
 use crate::model::days::MIDNIGHT;
@@ -364,6 +365,10 @@ impl Adjudicate {
             plan.note(id, taken);
             plan.save(transaction);
         }
+        // The hospital has noted any claim that came in a file.
+        if claim.mark.is_none() && response.lines.iter().any(|it| it.denial.is_some()) {
+            records::note_key(transaction, id);
+        }
         let ruling = response.ruling();
         let stage = if ruling == Ruling::Denied { Stage::Denied } else { Stage::Approved };
         bodies::create(transaction, id.response_key(), response.to_value()).await?;
@@ -382,7 +387,8 @@ impl Adjudicate {
 /// The rules have a claim come with its status, and let that begin only as submitted. So unless both were loaded, it is
 /// enough that no one has written the status since.
 async fn require_submitted(transaction: &Transaction, id: &ClaimId) -> Result<(), Error> {
-    let under_these_rules = origin::ruled_anew_since(transaction.client());
+    let client = transaction.client();
+    let under_these_rules = origin::ruled_anew_since(client.charter().at(client.now()));
     if let Entry::Record { stamp, .. } = transaction.entry(id.claim_key()).await?
         && under_these_rules.is_some_and(|since| stamp.ts.date() >= since)
         && transaction.presume_unchanged(id.status_key(), stamp, &Stage::Submitted.fields()).await?

@@ -8,6 +8,7 @@ use std::time::SystemTime;
 use borsh::BorshSerialize;
 use futures::future::BoxFuture;
 use futures::try_join;
+use ledgerline_client::secrecy::Locked;
 use ledgerline_client::{Key, Transaction, Vault};
 use ledgerline_x12::Room;
 
@@ -17,20 +18,23 @@ use super::subjects::{about_one_claim, respelt};
 use super::submitting::fetch_terms;
 use crate::accounts::account::Account;
 use crate::accounts::later::resting_on;
-use crate::accounts::numbers;
+use crate::accounts::{numbers, records};
 use crate::accounts::overlap::Change;
-use crate::accounts::stored::LINKS;
+use crate::accounts::stored::CHECKS;
 use crate::documents::shown::Shown;
 use crate::model::days::{DAY, micros};
+use crate::model::tables::is_expelled;
 use crate::plans::Plan;
 use crate::plans::deductible::deductible_in;
 use crate::store::notes::Name;
-use crate::store::source::{find, first_id, lineage, opened_claim, opened_lineage, require};
+use crate::store::source::{find, lineage, opened_claim, opened_lineage, require};
 use crate::store::{bodies, origin};
 use crate::{
     Cents, Claim, ClaimId, Day, Error, Line, Operation, Payment, REVISIONS, Record, Refunded,
     Response, Stage, Status, Story, Subject, Submit, Version, Voided,
 };
+
+const ERASED: &str = "the claim has been erased, so its correction must state the reference and each line's day again";
 
 /// The hospital withdraws a claim for good. It gives back what it still holds of any payment, and
 /// learns how much that is.
@@ -121,6 +125,11 @@ impl Amendment for Correct {
         let earlier = opened_lineage(transaction, &stored).await?;
         earlier.iter().try_for_each(|it| it.record.require_not_lost())?;
         let with = self.with.keeping(&earlier[0].record);
+        if earlier[0].record.unopened == Some(Locked::Erased)
+            && (with.reference.is_none() || Shown::or_bare(&with.draft()).days.contains(&None))
+        {
+            return Err(Error::Refused(ERASED.into()));
+        }
         let (entry, versions) =
             (with.draft(), Vec::from_iter(earlier.iter().rev().map(|it| &it.record)));
         let id = stored.clone().revealed(vault).await?;
@@ -128,9 +137,6 @@ impl Amendment for Correct {
         if !account.is_empty() {
             account.admit(&Change::new(&entry, &versions, story.latest().ruled()))?;
         }
-        let first = first_id(&stored, &earlier).revealed(vault).await?;
-        let first = earlier[earlier.len() - 1].with(&first);
-        Account::join(transaction, first, &[&versions[..], &[&entry]].concat()).await?;
         let typed_at = with.mark.is_none().then(|| micros(transaction.client().now().date()));
         replace(transaction, &stored, &with, Claim { typed_at, ..entry }).await
     }
@@ -229,6 +235,7 @@ pub(crate) async fn withdraw(
     let (void, stage) = (Voided { returned, replaced_by, note: note.to_vec() }, Stage::Voided);
     bodies::create(transaction, id.void_key(), void.to_value()).await?;
     transaction.put(id.status_key(), Status { stage, note: Vec::new() }.to_value());
+    records::note_key(transaction, id);
     transfer(transaction, &id.provider, &id.payer, returned);
     Ok((returned, told))
 }
@@ -240,7 +247,7 @@ fn reopen_after<'a>(
 ) -> BoxFuture<'a, Result<Vec<String>, Error>> {
     Box::pin(async move {
         // Nothing leads from a claim to one that an earlier release stored after it.
-        LINKS.require(transaction).await?;
+        CHECKS.require(transaction).await?;
         let mut told = Vec::new();
         for later in resting_on(transaction, id).await? {
             let version = Version::read(transaction, later).await?;
@@ -249,6 +256,11 @@ fn reopen_after<'a>(
                 continue;
             }
             let name = format!("claim {} to {}", version.id.id, version.id.payer);
+            // Its money is frozen, so its lines stay live.
+            if is_expelled(transaction.client(), &version.id.payer) {
+                told.push(format!("{name} rests on it, and stays as it is, since that insurer has been expelled"));
+                continue;
+            }
             told.push(format!(
                 "{name} rests on what this plan had left: it has given back any payment, and waits for its own \
                  correction or void"

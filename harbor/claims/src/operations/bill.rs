@@ -19,8 +19,8 @@ use crate::accounts::meaning::{
     Candidate, claim_meant, is_of_another_sender, may_be_a_copy, replaced_version,
 };
 use crate::accounts::overlap::Change;
-use crate::accounts::rivals::Rivals;
-use crate::accounts::{numbers, survey};
+use crate::accounts::stored::CHECKS;
+use crate::accounts::{checking, numbers};
 use crate::documents::{fhir, x12};
 use crate::history::served::is_copy;
 use crate::store::notes::{Name, Note, Pointer};
@@ -194,7 +194,7 @@ impl Bill {
         if !is_plain || self.refusal.is_some() || self.copy_of.is_some() {
             return self.run(transaction).await;
         }
-        survey::NOTES.require(transaction).await?;
+        CHECKS.require(transaction).await?;
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
         let nested = transaction.nest().await?;
         let billed = self.open(nested.transaction()).await?;
@@ -260,10 +260,10 @@ impl Bill {
     async fn open(&self, transaction: &Transaction) -> Result<Billed, Error> {
         let submit = self.as_original();
         let entry = submit.draft();
-        let rivals = Rivals::of(&entry);
+        let lineage = [Dated::now(transaction, entry.clone())];
         let (mut account, (), ()) = try_join!(
             Account::read(transaction, self.id(), &entry, &[]),
-            Box::pin(rivals.fetch(transaction, self.id())),
+            Box::pin(checking::fetch(transaction, self.id(), &lineage, false)),
             note_id(transaction, self.id(), &entry.document),
         )?;
         if self.shares.is_some() {
@@ -272,12 +272,10 @@ impl Bill {
         if !account.is_empty() {
             account.admit(&Change::new(&entry, &[], &[]))?;
         }
-        let first = Dated::now(transaction, self.id());
         let (is_namesake, ()) = try_join!(
             numbers::is_namesake(transaction, &entry, &[], &self.id().payer),
             fetch_terms(transaction, self.id()),
         )?;
-        Account::join(transaction, first, &[&entry]).await?;
         submit.file(transaction, Claim { is_namesake, ..entry.clone() }, &[]).await?;
         Ok(Billed::new(self.id().clone(), Effect::Submitted))
     }
@@ -343,8 +341,6 @@ impl Bill {
         if is_renamed {
             Note::Claim(self.name).keep(transaction, Pointer::to(&claim)).await?;
         }
-        let first = story.versions[0].claim.with(&story.versions[0].id);
-        Account::join(transaction, first, &[&versions[..], &[&entry]].concat()).await?;
         Ok(Billed { claim, effect: Effect::Corrected, doubts })
     }
 
@@ -542,7 +538,7 @@ impl Operation for Bill {
     type Output = Billed;
 
     async fn perform(&self, transaction: &Transaction) -> Result<Billed, Error> {
-        survey::NOTES.require(transaction).await?;
+        CHECKS.require(transaction).await?;
         // In a transaction of its own, since that note must stand even if this bill is refused.
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
         if self.purpose == Purpose::Original {

@@ -6,7 +6,6 @@
 //! each other.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::SystemTime;
 
 use futures::future::try_join_all;
 use futures::try_join;
@@ -22,8 +21,8 @@ use crate::documents::shown::Shown;
 use crate::documents::x12::Sender;
 use crate::model::days::DAY;
 use crate::store::origin::{self, ruled_anew_since};
-use crate::store::pass::{Pass, Visit, first_keyed_day, unbilled_at};
-use crate::store::source::{find, lineage, opened_claim, opened_lineage};
+use crate::store::pass::{Pass, Visit, rulings_checked_since};
+use crate::store::source::{find, lineage, opened_lineage};
 use crate::{
     Cents, Claim, ClaimId, Dated, Day, Error, INSURER, Line, LineRuling, Record, Response, Source,
     Stage, Voided, opened,
@@ -185,18 +184,30 @@ fn are_of_two_kinds(claims: [&Claim; 2]) -> bool {
     one.zip(other).is_some_and(|(one, other)| one != other)
 }
 
-/// Whether a hospital and its physicians each bill their own part under this one code, as of a visit or an operation.
-/// A physician's part of an image or a test (CPT's 70000 to 89999) has the modifier 26, and a drug has no such part.
-fn has_two_parts(procedure: &str) -> bool {
-    !(procedure.len() == 5 && procedure.starts_with(['7', '8', 'J']))
+/// Whether a hospital and its physicians each bill their own part of a line that has these `codes`, as of a visit or an
+/// operation. A physician's part of an image or a test (CPT's 70000 to 89999) has the modifier 26, and a drug has no such
+/// part. A name of the contract's own may stand for either.
+fn has_two_parts<'a>(codes: impl Iterator<Item = &'a String>) -> bool {
+    let is_standard = |it: &&String| it.len() == 5 && it.bytes().skip(1).take(3).all(|it| it.is_ascii_digit());
+    let mut standard = codes.filter(is_standard).peekable();
+    standard.peek().is_some() && standard.all(|it| !it.starts_with(['7', '8', 'J', 'j']))
 }
 
-/// Since when every ruling of this release has left its keys. Those of any before then were never written, or go by a
-/// secret that has been given up.
-fn keyed_since(transaction: &Transaction) -> Option<SystemTime> {
+/// The first day of care whose every approval has its keys.
+///
+/// That takes the upgrade, if any were made by an earlier release. And those from before the insurer gave up a secret of
+/// its digests cannot be found.
+async fn first_keyed_day(transaction: &Transaction) -> Result<Day, Error> {
     let client = transaction.client();
-    let since = ruled_anew_since(client)?;
-    Some(since.max(transaction.vault().remembers_since()))
+    if rulings_checked_since(client.charter().at(client.now())).is_none()
+        || !SERVICES.is_done(transaction).await?
+    {
+        return Ok(Day::LAST);
+    }
+    Ok(match transaction.vault().remembers_since() {
+        std::time::SystemTime::UNIX_EPOCH => Day::FIRST,
+        since => Day::of(since + DAY).next(),
+    })
 }
 
 /// What a ruling repeats of other claims, and the keys that it is to leave.
@@ -216,16 +227,29 @@ impl Duplicates {
         shown: &Shown,
         ruled: &[LineRuling],
     ) -> Result<Duplicates, Error> {
+        let keyed_from = first_keyed_day(transaction).await?;
+        Duplicates::find_keyed_from(keyed_from, transaction, id, lineage, shown, ruled).await
+    }
+
+    /// It searches the patient's claims only if it has a day before that one.
+    async fn find_keyed_from(
+        keyed_from: Day,
+        transaction: &Transaction,
+        id: &ClaimId,
+        lineage: &[Dated<Claim>],
+        shown: &Shown,
+        ruled: &[LineRuling],
+    ) -> Result<Duplicates, Error> {
         let (claim, billed) = (&lineage[0].record, Day::of(lineage[lineage.len() - 1].at));
         let service = |at| (at, Service::of(claim, shown, at, billed));
         let mut own = Vec::from_iter(approved(claim, ruled).map(service));
         let Some(earliest) = own.iter().map(|(_, it)| it.days.0).min() else {
             return Ok(Duplicates::default());
         };
-        let (mut found, listed_from) = Duplicates::read(transaction, id, claim, &own).await?;
+        let (mut found, has_every_key) = Duplicates::read(transaction, id, claim, &own).await?;
         let listed = found.lists.values().flat_map(|it| it.iter().rev());
         let mut others = Vec::from_iter(listed.map(|it| id.numbered(*it)));
-        if earliest < listed_from {
+        if earliest < keyed_from || !has_every_key {
             others.extend(Box::pin(search(transaction, id, &own)).await?);
         }
         let replaced = lineage.iter().filter_map(|it| it.record.replaces);
@@ -247,8 +271,9 @@ impl Duplicates {
             };
             let are_parts = are_of_two_kinds([claim, &other.claim]);
             let number = its_id.clone().revealed(transaction.vault()).await?.id;
-            let is_repeated = |(_, own): &mut (usize, Service)| {
-                !(are_parts && has_two_parts(own.care.procedure))
+            let is_repeated = |(at, own): &mut (usize, Service)| {
+                let codes = shown.codes[*at].iter().chain([&claim.lines[*at].procedure]);
+                !(are_parts && has_two_parts(codes))
                     && approved(&other.claim, &response.lines).any(|at| other.bills(at, own))
             };
             found.doubts.extend(own.extract_if(.., is_repeated).map(|(at, _)| {
@@ -265,18 +290,17 @@ impl Duplicates {
         Ok(found)
     }
 
-    /// What the keys of a `claim`'s services list, and the first day from which they list every claim.
+    /// What the keys of a `claim`'s services list, and whether those are all the keys that they can have.
     async fn read(
         transaction: &Transaction,
         id: &ClaimId,
         claim: &Claim,
         own: &[(usize, Service<'_>)],
-    ) -> Result<(Duplicates, Day), Error> {
+    ) -> Result<(Duplicates, bool), Error> {
         let (vault, client) = (transaction.vault(), transaction.client());
-        let charter = client.charter().at(client.now());
-        let Some(since) = keyed_since(transaction) else {
-            return Ok((Duplicates::default(), Day::LAST));
-        };
+        if ruled_anew_since(client.charter().at(client.now())).is_none() {
+            return Ok((Duplicates::default(), false));
+        }
         let has_one_secret = match vault.digest_keys().await {
             Err(VaultError::Locked(_)) => false,
             secrets => secrets?.len() <= 1,
@@ -293,7 +317,7 @@ impl Duplicates {
             ));
         }
         if keys.iter().any(|it| it.as_str().len() > limits::KEY_BYTES) {
-            return Ok((Duplicates::default(), Day::LAST));
+            return Ok((Duplicates::default(), false));
         }
         let read = async |key: Key| {
             let value = match claim.replaces {
@@ -304,13 +328,9 @@ impl Duplicates {
             Ok::<_, Error>((key, Vec::from_iter(numbers.copied().map(u64::from_be_bytes))))
         };
         let lists = try_join_all(keys.into_iter().map(read)).await?.into_iter().collect();
-        let listed_from =
-            if !doubts.is_empty() || !has_one_secret || id.coverage().aliases(vault).len() > 1 {
-                Day::LAST
-            } else {
-                first_keyed_day(charter, since)
-            };
-        Ok((Duplicates { doubts, lists }, listed_from))
+        let has_every_key =
+            doubts.is_empty() && has_one_secret && id.coverage().aliases(vault).len() == 1;
+        Ok((Duplicates { doubts, lists }, has_every_key))
     }
 
     pub fn save(self, transaction: &Transaction) {
@@ -367,34 +387,34 @@ async fn search(
     Ok(found)
 }
 
-/// An earlier release leaves no keys. Most of its rulings are of days that a ruling searches for, but not those on care
-/// in the future.
+/// Gives every approval its keys, since an earlier release left none.
 pub(crate) const SERVICES: Pass = Pass {
-    name: "services",
+    name: "approvals",
     role: INSURER,
     needless_from: Level::THIRD,
+    anew_since: rulings_checked_since,
+    is_whole: false,
     visit: |visit| Box::pin(write_keys(visit)),
 };
 
 async fn write_keys(visit: &Visit<'_>) -> Result<Option<String>, Error> {
-    let id = &visit.id;
-    if !matches!(visit.stage, Stage::Approved | Stage::Paid) {
+    let (id, client) = (&visit.id, visit.client);
+    // Without their table, every ruling searches.
+    if !matches!(visit.stage, Stage::Approved | Stage::Paid)
+        || ruled_anew_since(client.charter().at(client.now())).is_none()
+    {
         return Ok(None);
     }
-    let claim = visit.sealed.read(|it| async move { opened_claim(&it, id).await }).await?;
-    let (shown, since) = (&Shown::or_bare(&claim.record), ruled_anew_since(visit.client));
-    let last = shown.days.iter().map(|it| it.map_or(Day::of(claim.at), |(_, last)| last)).max();
-    if last < Some(unbilled_at(since.unwrap_or(visit.client.now().date()))) {
-        return Ok(None);
-    }
-    claim.record.require_not_lost()?;
-    since.ok_or(Error::OldCharter("the keys of the check for duplicates"))?;
     let work = |transaction: Transaction| async move {
         let Some((_, Response { lines, .. })) = Other::standing(&transaction, id).await? else {
             return Ok(None);
         };
         let lineage = opened_lineage(&transaction, id).await?;
-        let mut found = Duplicates::find(&transaction, id, &lineage, shown, &lines).await?;
+        lineage[0].record.require_not_lost()?;
+        let shown = &Shown::or_bare(&lineage[0].record);
+        // Of two duplicates, the one that is visited second finds the other's keys.
+        let mut found =
+            Duplicates::find_keyed_from(Day::FIRST, &transaction, id, &lineage, shown, &lines).await?;
         let finding = found.doubts.drain(..).next();
         found.save(&transaction);
         Ok(finding)

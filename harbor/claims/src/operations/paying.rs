@@ -10,7 +10,7 @@ use super::subjects::about_one_claim;
 use super::submitting::require_member;
 use crate::documents::shown::Shown;
 use crate::model::records::Cover;
-use crate::store::origin::ruled_anew_since;
+use crate::store::pass::rulings_checked_since;
 use crate::store::source::{
     find, find_dated, find_opened, first_id, lineage, opened_claim, require,
 };
@@ -68,7 +68,7 @@ async fn require_care_given(
     ruling: &Dated<Response>,
 ) -> Result<(), Error> {
     let client = transaction.client();
-    if ruled_anew_since(client).is_some_and(|since| ruling.at >= since) {
+    if rulings_checked_since(client.charter().at(client.now())).is_some_and(|since| ruling.at >= since) {
         return Ok(());
     }
     let shown = Shown::or_bare(&opened_claim(transaction, id).await?.record);

@@ -12,12 +12,12 @@ use super::running_off;
 use super::subjects::about_one_claim;
 use crate::accounts::account::{Account, has_nights};
 use crate::accounts::overlap::Change;
-use crate::accounts::rivals::Rivals;
-use crate::accounts::{later, numbers, survey};
+use crate::accounts::stored::CHECKS;
+use crate::accounts::{checking, later, numbers};
 use crate::documents::shown;
 use crate::documents::shown::Shown;
 use crate::model::records::Cover;
-use crate::model::tables::declares;
+use crate::model::tables::{declares, is_expelled};
 use crate::store::pseudonyms::require_hidden;
 use crate::store::source::{find_dated, require};
 use crate::store::{bodies, origin};
@@ -89,19 +89,17 @@ impl Submit {
             require_hidden(transaction.vault(), &self.claim.payer, &self.claim.patient).await?;
         }
         let id = &self.claim.stored(transaction.vault()).await?;
-        let oldest = earlier.iter().rev().find_map(|it| it.record.replaces).or(claim.replaces);
-        let first = oldest.map_or_else(|| self.claim.clone(), |it| id.numbered(it));
-        let (first, rivals) = (&first.revealed(transaction.vault()).await?, Rivals::of(&claim));
+        let mut lineage = [&[Dated::now(transaction, claim.clone())], earlier].concat();
+        // A copy that reopens a claim bills nothing new, and must not stop what has reopened it.
+        let is_checked = !claim.is_reopened;
         let (cover, contract, (), ()) = try_join!(
             find_dated::<Cover>(transaction, id.coverage().coverage_key()),
             require::<Contract>(transaction, id.contract().key()),
             Box::pin(async {
-                if earlier.is_empty() && self.opens_account() {
-                    rivals.expect_none(transaction).await?;
-                }
-                rivals.fetch(transaction, first).await
+                let is_first = earlier.is_empty() && self.opens_account();
+                if is_checked { checking::fetch(transaction, id, &lineage, is_first).await } else { Ok(()) }
             }),
-            survey::NOTES.require(transaction),
+            CHECKS.require(transaction),
         )?;
         let (shown, is_sound) = Shown::read(&claim)
             .map_or_else(|_| (Shown::bare(&claim.lines), false), |it| (it, true));
@@ -160,20 +158,16 @@ impl Submit {
         } else if self.left.is_some() {
             return Err(Error::OldCharter("what is left of a claim that has no 837 or FHIR Claim"));
         }
-        later::require_no_denial_passed_on(transaction, id, &claim).await?;
         if place > 1 && self.after.is_none() && self.mark.is_none() {
             return Err(Error::NoEarlierClaim);
         }
-        let mut named = 0;
         for earlier in self.after() {
-            named = named.max(Box::pin(later::link(transaction, id, &claim, earlier)).await?);
+            Box::pin(later::link(transaction, id, &claim, earlier)).await?;
         }
-        Box::pin(rivals.list_unnoted(transaction, first, days.0)).await?;
-        Box::pin(rivals.require_none_between(transaction, first, &claim, named + 1..place)).await?;
-        claim.has_rival = Box::pin(rivals.find(transaction, first, &claim, place)).await?;
-        let first =
-            earlier.last().map_or_else(|| Dated::now(transaction, first), |it| it.with(first));
-        Box::pin(rivals.enter(transaction, &first, place)).await?;
+        if is_checked {
+            (lineage[0].record.place, lineage[0].record.left) = (Some(place), claim.left.clone());
+            claim.has_rival = Box::pin(checking::admit(transaction, id, &lineage)).await?;
+        }
         let status = Status { stage: Stage::Submitted, note: self.note.clone() };
         bodies::create(transaction, id.claim_key(), claim.to_value()).await?;
         bodies::create(transaction, id.status_key(), status.to_value()).await?;
@@ -257,10 +251,8 @@ impl Operation for Submit {
             let place = self.place.or(self.left.as_ref().map(|_| 2));
             let entry = Claim { place, ..dated.draft() };
             let id = &self.claim.clone().revealed(transaction.vault()).await?;
-            let mut account = Account::read(transaction, id, &entry, &[]).await?;
-            account.add_named(transaction, &entry).await?;
+            let account = Account::read(transaction, id, &entry, &[]).await?;
             account.without(id).admit(&Change::new(&entry, &[], &[]))?;
-            Account::join(transaction, Dated::now(transaction, id), &[&entry]).await?;
         }
         Ok(allowed)
     }
@@ -279,9 +271,7 @@ pub(crate) async fn fetch_terms(transaction: &Transaction, id: &ClaimId) -> Resu
 pub(crate) fn require_member(client: &Client, name: &str, is_new: bool) -> Result<(), Error> {
     let charter = client.charter().at(client.now());
     match charter.member_named(name) {
-        Some(member) if charter.in_good_standing(member).is_none() => {
-            Err(Error::Expelled(name.into()))
-        }
+        _ if is_expelled(client, name) => Err(Error::Expelled(name.into())),
         Some(member) if is_new && charter.is_running_off(member) => {
             Err(Error::RunningOff(name.into()))
         }

@@ -7,6 +7,7 @@ use ledgerline_client::{Level, Transaction};
 
 use super::Plan;
 use super::deductible::deductible_in;
+use crate::store::notes::keys_noted_since;
 use crate::store::origin;
 use crate::store::pass::{Pass, Visit};
 use crate::store::source::{find_dated, lineage, require};
@@ -16,6 +17,8 @@ pub(crate) const DEDUCTIBLES: Pass = Pass {
     name: "deductibles",
     role: INSURER,
     needless_from: Level::THIRD,
+    anew_since: keys_noted_since,
+    is_whole: false,
     visit: |visit| Box::pin(note_ruling(visit)),
 };
 

@@ -5,6 +5,7 @@ pub(crate) mod listing;
 pub(crate) mod notes;
 pub mod origin;
 pub(crate) mod pass;
+pub(crate) mod passed;
 pub(crate) mod pseudonyms;
 pub(crate) mod sealed;
 pub(crate) mod source;

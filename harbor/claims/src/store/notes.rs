@@ -21,7 +21,7 @@ const ID_BITS: u32 = 53;
 
 const FILED: &str = "filed";
 
-/// Since when the charter has had the table for [`Note::Key`], if it has that.
+/// Since when the charter has had the table [`FILED`], if it has that.
 pub(crate) fn keys_noted_since(charter: &Charter) -> Option<SystemTime> {
     kept_since(charter, FILED, "/{region}/{member}/{digest}")
 }
@@ -51,6 +51,11 @@ impl Name {
     /// What another claim is called that would have had this name.
     pub fn next(self) -> Name {
         Name::of_all(&("next", self))
+    }
+
+    /// Its first bytes.
+    pub fn start<const N: usize>(self) -> [u8; N] {
+        self.0.as_chunks().0[0]
     }
 
     pub fn id(self) -> u64 {
@@ -85,8 +90,10 @@ impl Pointer {
     }
 }
 
-/// Each is written once.
+/// Each is written once. Its number is part of its key, and those that are missing were earlier releases'.
 #[derive(Clone, Copy, BorshSerialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Note<'a> {
     /// Points to the claim that has this name. The claim's own key would not do, since it changes
     /// with the patient and the insurer.
@@ -103,16 +110,12 @@ pub(crate) enum Note<'a> {
     Posting(Name),
     /// Points to an original Claim that has this `id`.
     Alias(Name),
-    /// One of an account's claims to any plan, which are numbered from 0.
-    Plan(Name, u32),
     /// That stored claims to one insurer have this number, though their references differ.
-    SharedNumber(Name),
-    /// The stored key of a claim in this region. It names a patient, so it is kept there, in [`FILED`].
-    Key(&'a str, Pointer),
+    SharedNumber(Name) = 8,
     /// The time and the total of one of a claim's refunds that has left no trace, as either party's 835 has found it.
     /// They are numbered from 0. The shards of the two accounts, which are in no region either, have seen both figures.
-    Refund(Pointer, u32),
-    /// The number of the Claim at the head of the account that this list's own Claim is in.
+    Refund(Pointer, u32) = 10,
+    /// The number of the Claim at the head of the account that this name's own Claim is in.
     Head(Name),
 }
 
@@ -120,11 +123,7 @@ impl Note<'_> {
     fn key(self, transaction: &Transaction, private: Option<&PrivateKey>) -> Key {
         let Name(name) = Name::of_all(&self);
         let name = hex::encode(private.map_or(name, |key| key.digest(&name)));
-        let member = transaction.client().name();
-        match self {
-            Note::Key(region, _) => format!("{FILED}/{region}/{member}/{name}").into(),
-            _ => format!("{IDEMPOTENCY_TABLE}/{member}/claim-{name}").into(),
-        }
+        format!("{IDEMPOTENCY_TABLE}/{}/claim-{name}", transaction.client().name()).into()
     }
 
     /// What it says, under whichever digest key it was written. That is nothing if it does not open.
@@ -140,15 +139,6 @@ impl Note<'_> {
             }
         }
         Ok(None)
-    }
-
-    /// Has a first attempt [guess](Transaction::get_expecting_none) that it is not there, so that reading it asks no one.
-    pub async fn expect_none(self, transaction: &Transaction) -> Result<(), Error> {
-        let all = transaction.vault().digest_keys().await?;
-        for private in all.iter().map(Some).chain(all.is_empty().then_some(None)) {
-            transaction.get_expecting_none(self.key(transaction, private)).await?;
-        }
-        Ok(())
     }
 
     pub async fn read<T: BorshDeserialize>(

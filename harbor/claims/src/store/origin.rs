@@ -5,7 +5,7 @@
 
 use std::time::SystemTime;
 
-use ledgerline_client::{Charter, Client, Key, Timestamp, Value, limits};
+use ledgerline_client::{Charter, Key, Timestamp, Value, limits};
 
 use crate::model::tables::kept_since;
 use crate::{Claim, ClaimId, Coverage, Dated, Error, Record, Source};
@@ -132,9 +132,8 @@ fn first_time(at: SystemTime, origin: Option<Dated<Value>>) -> Option<SystemTime
     origin.filter(|origin| origin.at >= at).and_then(|origin| parse(&origin.record))
 }
 
-/// Since when no ruling has been an earlier release's or a reload's, as far as the charter shows that.
-pub(crate) fn ruled_anew_since(client: &Client) -> Option<SystemTime> {
-    let charter = client.charter().at(client.now());
+/// Since when a charter has had the table for an insurer's keys of services, and no reload, if it has that table.
+pub(crate) fn ruled_anew_since(charter: &Charter) -> Option<SystemTime> {
     let since = kept_since(charter, "service", "/{payer}/{service_digest}")?;
     Some(since.max(loaded_before(charter)))
 }

@@ -7,11 +7,10 @@ use futures::future::BoxFuture;
 use ledgerline_client::{Charter, Client, IDEMPOTENCY_TABLE, Key, Level, Options, Transaction};
 use parking_lot::Mutex;
 
-use super::notes::keys_noted_since;
 use super::origin;
 use super::sealed::Renewed;
-use crate::model::days::{DAY, micros};
-use crate::{Claim, ClaimId, Day, Error, Record, Stage};
+use crate::model::days::micros;
+use crate::{Claim, ClaimId, Error, Record, Stage};
 
 /// One walk through a member's claims.
 pub(crate) struct Pass {
@@ -21,6 +20,10 @@ pub(crate) struct Pass {
     pub role: &'static str,
     /// Claims that were stored at this level or a later one do not need it, unless they have been reloaded.
     pub needless_from: Level,
+    /// When a charter last made it due again, besides by a reload. What it did before then is not enough.
+    pub anew_since: fn(&Charter) -> Option<SystemTime>,
+    /// Whether each run visits every claim, and not only those that have changed since the last.
+    pub is_whole: bool,
     /// Deals with one version of a claim, and gives what a person should know of it. It must be safe to repeat.
     pub visit: for<'a> fn(&'a Visit<'a>) -> Visiting<'a>,
 }
@@ -52,33 +55,41 @@ impl Pass {
     /// Refuses, if the member may have claims that this has yet to visit. In a new consortium that reads nothing.
     /// In any other it reads one record, once for the process.
     pub async fn require(&self, transaction: &Transaction) -> Result<(), Error> {
+        self.is_done(transaction).await?.then_some(()).ok_or(Error::NotUpgraded)
+    }
+
+    /// Whether it has visited all that it must.
+    pub async fn is_done(&self, transaction: &Transaction) -> Result<bool, Error> {
         static DONE: Mutex<BTreeSet<([u8; 16], Key)>> = Mutex::new(BTreeSet::new());
 
         let client = transaction.client();
-        if !self.is_due(client) {
-            return Ok(());
+        let charter = client.charter().at(client.now());
+        if !self.is_due(client, charter) {
+            return Ok(true);
         }
-        let mark = (client.charter().consortium().0, self.key(client, "done"));
+        let mark = (charter.consortium().0, self.key(client, charter, "done"));
         if !DONE.lock().contains(&mark) {
-            transaction.get_aside(mark.1.clone()).await?.ok_or(Error::NotUpgraded)?;
+            if transaction.get_aside(mark.1.clone()).await?.is_none() {
+                return Ok(false);
+            }
             DONE.lock().insert(mark);
         }
-        Ok(())
+        Ok(true)
     }
 
     /// The same outside any transaction.
     pub async fn require_ahead(&self, client: &Client, options: Options) -> Result<(), Error> {
         client.learn_charter(options.timeout).await?;
-        if self.is_due(client) {
-            let work = |it: Transaction| async move { it.get(self.key(client, "done")).await };
+        let charter = client.charter().at(client.now());
+        if self.is_due(client, charter) {
+            let work = |it: Transaction| async move { it.get(self.key(client, charter, "done")).await };
             client.transact_with(options, work).await?.value.ok_or(Error::NotUpgraded)?;
         }
         Ok(())
     }
 
-    fn is_due(&self, client: &Client) -> bool {
-        let charter = client.charter().at(client.now());
-        let (start, me) = (begins_anew(charter), client.name());
+    fn is_due(&self, client: &Client, charter: &Charter) -> bool {
+        let (start, me) = (self.start(charter), client.name());
         let is_older =
             |it: &&Charter| it.level() < self.needless_from || micros(it.begins().date()) < start;
         // At level 1 every write is refused, with what is to be done first.
@@ -91,32 +102,25 @@ impl Pass {
     }
 
     /// These records hold only times, so they need no keyring.
-    pub fn key(&self, client: &Client, record: impl std::fmt::Display) -> Key {
-        let (me, start) = (client.name(), begins_anew(client.charter().at(client.now())));
+    pub fn key(&self, client: &Client, charter: &Charter, record: impl std::fmt::Display) -> Key {
+        let (me, start) = (client.name(), self.start(charter));
         format!("{IDEMPOTENCY_TABLE}/{me}/upgrade-{}-{start}-{record}", self.name).into()
     }
-}
 
-/// When the consortium was loaded, or got the table for its claims' keys, in microseconds. What a pass did before then
-/// is not enough.
-fn begins_anew(charter: &Charter) -> u64 {
-    micros(keys_noted_since(charter).into_iter().fold(origin::loaded_before(charter), Ord::max))
-}
-
-/// The first day of care whose every claim and ruling has left its keys, if this release's have `since` then. An earlier
-/// release leaves fewer, and only level 3 stops its programs: until then a member may keep one, or go back to one.
-pub(crate) fn first_keyed_day(charter: &Charter, since: SystemTime) -> Day {
-    let Some(raised) = charter.chain().take_while(|it| it.level() >= Level::THIRD).last() else {
-        return Day::LAST;
-    };
-    let since = since.max(raised.begins().date());
-    match charter.chain().any(|it| it.begins().date() < since) {
-        true => unbilled_at(since),
-        false => Day::FIRST,
+    /// When it last became due, in microseconds.
+    fn start(&self, charter: &Charter) -> u64 {
+        micros((self.anew_since)(charter).into_iter().fold(origin::loaded_before(charter), Ord::max))
     }
 }
 
-/// The first day whose care cannot have been billed by this time.
-pub(crate) fn unbilled_at(time: SystemTime) -> Day {
-    Day::of(time + DAY).next()
+/// Since when every ruling has left its keys and denied care that is still to come, if every one does. The programs that
+/// did neither know no level 3.
+pub(crate) fn rulings_checked_since(charter: &Charter) -> Option<SystemTime> {
+    Some(origin::ruled_anew_since(charter)?.max(raised_to(charter, Level::THIRD)?))
+}
+
+/// Since when a charter has been at this `level` or above, if it is. The programs that know no such level have been shut
+/// out since.
+pub(crate) fn raised_to(charter: &Charter, level: Level) -> Option<SystemTime> {
+    Some(charter.chain().take_while(|it| it.level() >= level).last()?.begins().date())
 }

@@ -21,11 +21,6 @@ impl<R> Dated<R> {
         Dated { at: transaction.client().now().date(), record }
     }
 
-    /// Another `record` of the same time.
-    pub(crate) fn with<T>(&self, record: T) -> Dated<T> {
-        Dated { at: self.at, record }
-    }
-
     /// As `2030-01-31T09:30:00Z`.
     pub fn time(&self) -> String {
         to_the_second(self.at)

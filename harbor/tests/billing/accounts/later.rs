@@ -141,7 +141,7 @@ fn a_denied_service_is_not_billed_anew_in_any_form_while_a_secondary_claim_rests
     desk.said(&format!("claim void {secondary} --as m7"));
     desk.bill("x12", to_first_plan(8, "B", 1));
     let late = to_second_plan("20270109*0900", 1, &primary).replace("CLM*A", "CLM*T");
-    rejects(&desk, &late, "another claim has billed since");
+    rejects(&desk, &late, "another claim still bills");
 }
 
 #[test]

@@ -25,9 +25,12 @@ pub(crate) fn id_of(document: &[u8]) -> Option<String> {
     Resource::read(document).ok()?.0.id
 }
 
-/// What the Claim that a document is calls its patient.
-pub(crate) fn patient_of(document: &[u8]) -> Option<String> {
-    Resource::read(document).ok()?.0.patient.names().next()
+/// All that the Claim that a document is calls its patient. A reference has no server and no version.
+pub(crate) fn names_of_patient(document: &[u8]) -> Vec<String> {
+    let Ok((Resource { mut patient, .. }, _)) = Resource::read(document) else { return Vec::new() };
+    let id = patient.reference.as_ref().and_then(|it| it.rsplit_once("Patient/")?.1.split('/').next());
+    patient.reference = id.map(|id| format!("Patient/{id}")).or(patient.reference.clone());
+    patient.names().collect()
 }
 
 /// Whether a document is a hospital's Claim or a physician's, if it is either.

@@ -97,6 +97,13 @@ impl Concept {
     }
 }
 
+/// The ends of the systems by which FHIR says that there is no code.
+const NO_CODE: [&str; 2] = ["/data-absent-reason", "/v3-NullFlavor"];
+
+pub(crate) fn is_code(system: Option<&str>) -> bool {
+    system.is_none_or(|it| !NO_CODE.iter().any(|end| it.ends_with(end)))
+}
+
 /// A coding may have only a `display`, which says nothing to us.
 fn with_codes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Coding>, D::Error> {
     let all = Vec::<Coding>::deserialize(deserializer)?;

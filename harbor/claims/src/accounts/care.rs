@@ -1,0 +1,189 @@
+//! The care that one version of a claim bills, as the hospital's records have it. These functions read nothing.
+//!
+//! Insurers share no identity of a patient, and each may have its own code for a service. So a version has sets of
+//! names and of codes, and one member in common is enough.
+
+use std::collections::BTreeSet;
+use std::time::SystemTime;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_x12::Room;
+
+use super::overlap::{ALWAYS, Days, meet, span};
+use crate::documents::fhir;
+use crate::documents::shown::Shown;
+use crate::store::notes::Name;
+use crate::{Cents, Claim, ClaimId, Dated, Day, Line};
+
+/// The modifiers which say that a service is not the day's first of its kind.
+const REPEATS: [&str; 3] = ["76", "77", "91"];
+
+/// The digest of a name, or of a claim's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Tag(pub [u8; 16]);
+
+impl Tag {
+    pub fn of(parts: &impl BorshSerialize) -> Tag {
+        Tag(Name::of_all(parts).start())
+    }
+
+    pub fn of_account(number: &str) -> Tag {
+        Tag::of(&("account", number.trim()))
+    }
+
+    /// Whichever insurer has that id. The claim's `id` must be revealed.
+    pub fn of_member(id: &ClaimId) -> Tag {
+        Tag::of(&("member", &id.region, &id.patient))
+    }
+
+    pub fn of_key(stored: &ClaimId) -> Tag {
+        Tag::of(&("claim", stored))
+    }
+}
+
+/// The names that one version states. Its `id` must be revealed.
+///
+/// A FHIR Claim has another identifier for each insurer, so it also goes by all that it calls its patient. A claim that
+/// has no account number has only the member id.
+pub(crate) fn names(id: &ClaimId, claim: &Claim) -> BTreeSet<Tag> {
+    let (is_resource, document) = (fhir::passes_for_claim(&claim.document), &claim.document);
+    let account = claim.reference.as_deref().map(|it| match is_resource {
+        true => fhir::without_system(it, document).unwrap_or(it),
+        false => it,
+    });
+    let member = (is_resource || account.is_none()).then(|| Tag::of_member(id));
+    let patients = if is_resource { fhir::names_of_patient(document) } else { Vec::new() };
+    let patients = patients.iter().map(|it| Tag::of(&("patient", it)));
+    patients.chain(member).chain(account.map(Tag::of_account)).collect()
+}
+
+/// One version of a claim, to one plan.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Party {
+    pub key: Tag,
+    pub number: u64,
+    pub region: String,
+    pub payer: String,
+    pub member: Tag,
+    pub place: u8,
+    /// Its own, those of its earlier versions, and those of any claim that one of them has followed.
+    pub names: BTreeSet<Tag>,
+}
+
+impl Party {
+    pub fn has_the_plan_of(&self, other: &Party) -> bool {
+        (&self.payer, self.member) == (&other.payer, other.member)
+    }
+}
+
+/// One line of such a version.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Service {
+    /// Its place among its claim's lines.
+    pub at: u16,
+    /// Digests of the contract's code, of the document's, and of those of any line that it follows.
+    pub codes: BTreeSet<u32>,
+    pub modifiers: BTreeSet<u32>,
+    pub days: Days,
+    pub billed: Cents,
+    pub is_a_sum: bool,
+    pub is_a_room: bool,
+    /// Whether a ruling could give anything for it.
+    pub is_payable: bool,
+    /// Only a line that another follows is known to be. Such a ruling is final, so an entry cannot go stale.
+    pub is_denied: bool,
+}
+
+pub(super) fn digest(code: &str) -> u32 {
+    u32::from_be_bytes(Name::of(&code.to_ascii_uppercase()).start())
+}
+
+impl Service {
+    pub fn collides_with(&self, other: &Service) -> bool {
+        meet(self.days, other.days) && !self.codes.is_disjoint(&other.codes)
+    }
+
+    /// A physician's part of a service has the hospital's code, with the modifier 26.
+    pub fn is_a_reading(&self) -> bool {
+        self.modifiers.contains(&digest("26"))
+    }
+
+    pub fn is_a_repeat(&self) -> bool {
+        REPEATS.iter().any(|it| self.modifiers.contains(&digest(it)))
+    }
+
+    /// Takes in what the line that it follows is known by.
+    pub fn inherit(&mut self, earlier: &Service) {
+        self.codes.extend(&earlier.codes);
+        self.days = span(self.days, earlier.days);
+    }
+}
+
+/// The lines of the first version in a `lineage`, which is newest first.
+///
+/// One that has no day has those of the last version that has any, or else the day of the first submission.
+pub(crate) fn services(lineage: &[Dated<Claim>]) -> Vec<Service> {
+    let claim = &lineage[0].record;
+    let shown = Shown::or_bare(claim);
+    let undated = || {
+        let period = |it: &Dated<Claim>| {
+            Shown::or_bare(&it.record).days.into_iter().flatten().reduce(span).or(it.record.days)
+        };
+        let billed = Day::of(lineage[lineage.len() - 1].at);
+        lineage.iter().find_map(period).unwrap_or((billed, billed))
+    };
+    let undated = shown.days.contains(&None).then(undated);
+    let service = |(at, line): (usize, &Line)| Service {
+        at: at as u16,
+        codes: shown.codes[at].iter().chain([&line.procedure]).map(|it| digest(it)).collect(),
+        modifiers: line.modifiers.iter().map(|it| digest(it)).collect(),
+        days: shown.days[at].or(undated).expect("an undated line has been given days"),
+        billed: line.billed,
+        is_a_sum: shown.sums[at],
+        is_a_room: shown.rooms[at].or(Room::named(&line.procedure)).is_some(),
+        is_payable: line.billed > shown.not_covered[at]
+            && claim.left.as_ref().is_none_or(|left| left[at] > 0),
+        is_denied: false,
+    };
+    claim.lines.iter().enumerate().map(service).collect()
+}
+
+/// What the records have of one version.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Entry {
+    /// The versions that it follows, in the order of their places, and then itself.
+    pub chain: Vec<Party>,
+    /// For each of its lines, what that is in each member of the `chain`.
+    pub lines: Vec<Vec<Service>>,
+}
+
+impl Entry {
+    pub fn own(&self) -> &Party {
+        &self.chain[self.chain.len() - 1]
+    }
+
+    pub fn services(&self) -> impl Iterator<Item = &Service> {
+        self.lines.iter().filter_map(|path| path.last())
+    }
+
+    pub fn has(&self, key: Tag) -> bool {
+        self.chain.iter().any(|it| it.key == key)
+    }
+
+    /// Whether a `claim` has one of its codes on one of its days, as far as that can be told without its earlier versions.
+    pub fn may_have_care_of(&self, claim: Claim) -> bool {
+        let days = Shown::or_bare(&claim).days;
+        let all = services(&[Dated { at: SystemTime::UNIX_EPOCH, record: claim }]);
+        all.into_iter().zip(days).any(|(other, days)| {
+            let other = Service { days: days.unwrap_or(ALWAYS), ..other };
+            self.services().any(|it| it.collides_with(&other))
+        })
+    }
+
+    /// The places in its `chain` of the versions on whose denials it rests.
+    pub fn denials(&self) -> impl Iterator<Item = usize> {
+        let is_passed_on =
+            |path: &[Service], at: usize| path[at].is_denied && path[path.len() - 1].is_payable;
+        (0..self.chain.len()).filter(move |at| self.lines.iter().any(|it| is_passed_on(it, *at)))
+    }
+}
