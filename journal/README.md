@@ -199,6 +199,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [One request for each idempotency key](one-request-for-a-key.md)
 - [Secondary claims: the cap as a record](secondary-claims.md)
 - [A secondary claim names the claim that it follows](naming-the-earlier-claim.md)
+- [One record of a hospital's care, in place of searches for look-alikes](one-record.md)
 - [Pricing by the day of service](dates-of-service.md)
 - [One value for each fact of a document](one-value-for-each-fact.md)
 - [Growing a charter without changing its bytes](optional-fields.md)

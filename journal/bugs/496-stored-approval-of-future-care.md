@@ -5,6 +5,7 @@
 **Fix.** A payment opens the claim if its ruling is older than the table `service` or than a reload, and is refused
 until each approved day has begun. Any other payment reads nothing more.
 
-**What is left.** A ruling that an older program makes after the amendment is not checked. That program could pay it too.
+**The rest.** That left a ruling which an older program made after the amendment. A payment now also checks any ruling
+from before level 3, which shuts that program out.
 
 **Test.** `an_earlier_releases_approval_of_future_care_is_not_paid_and_gets_its_key`.

@@ -11,6 +11,7 @@ second run of the step, which nothing enforces, while the manual lets a member g
 **Fix.** Only level 3 stops an older program, so a ruling now searches for every day until the raise. That costs a scan in
 each ruling below level 3, as a272ed92 had. A consortium that was founded at level 3 pays nothing.
 
-**What is left.** An older program's approval of care that lies after the raise still needs the step.
+**The rest.** That left an older program's approval of care that lies after the raise. A ruling now searches for every day
+until the step has run at level 3 or above, and the step gives every approval its keys.
 
 **Test.** `an_older_programs_rulings_count_until_the_level_stops_it`. The old program's own ruling is now found too.

@@ -15,17 +15,11 @@ leave nothing to search. But the hospital can make them all.
 It costs such a claim one scan for each other insurer that has made the hospital an offer. That was not timed. A consortium
 that was founded at level 3 pays nothing.
 
-**Open in part.** If the two insurers have different ids for the patient, only a note leads from one claim to the other. Release
-a272ed92 writes that note for an 837, but not for most typed or FHIR Claims. Until the hospital runs the step again, the second
-insurer's ruling on such a pair is then not in doubt, and both can pay. Nothing enforces that run.
+That left two insurers with different ids for the patient, since only a note leads from one claim to the other.
 
-| option | why not |
-|---|---|
-| Count only a run that began at level 3 | Every hospital's billing would stop at the raise, until it had run the step, and nothing would be gained before it |
-| Have the first claim of each process run the step, or look for a claim that lacks its notes | It waits for a seal, and visits all that has changed since the last run. A gateway cannot wait for that |
+**The second fix.** The search is gone with [the notes](../one-record.md#older-programs). Level 4 shuts every older program
+out, and makes the step due again: the hospital bills only once it has entered all that was left, and has been given a list
+of what was billed twice meanwhile. We had first rejected this, because billing stops at the raise until the step has run.
 
-A later release could have each program mark its claims in an index, so that one read shows whether any lacks its notes.
-
-**Tests.** `an_older_programs_claims_count_without_another_run`, before and after the raise.
-`an_older_programs_claims_count_under_another_id_for_the_patient` is expected to fail, and
-`claims_that_were_stored_without_notes_are_not_billed_again` shows that another run finds such claims.
+**Tests.** `an_older_programs_claims_count_under_any_id_for_the_patient` and
+`what_two_programs_have_both_billed_before_the_raise_is_listed`.

@@ -654,3 +654,22 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [1028. A secondary 837 that copied the 835 of a refunded primary was rejected](1028-secondary-after-a-refund.md)
 - [1029. A correction got new care paid by an insurer that was running off](1029-new-care-while-running-off.md)
 - [1030. Three refusals did not name their cause](1030-refusals-of-fees-and-totals.md)
+- [880. A secondary passed over a denied primary, which was then corrected, and both paid in full](880-secondary-passes-over-denied-primary.md)
+- [881. A correction by hand, or with a new `CLM01`, was not compared with another insurer's claim](881-correction-leaves-its-account.md)
+- [882. Any correction cleared the doubt of a primary whose secondary had been paid first](882-correction-clears-a-doubt.md)
+- [883. A patient's fifth FHIR Claim of a day was on no list](883-fifth-claim-of-a-day.md)
+- [884. Two insurers both paid if two Claims referred to one patient in different ways](884-patient-spelt-two-ways.md)
+- [885. What one line had left was paid to two secondary claims](885-one-remainder-paid-twice.md)
+- [886. A secondary was paid on a denial while a copy of the denied claim still waited](886-denial-beside-a-waiting-copy.md)
+- [887. A denied service that a secondary had paid was paid again, as a Claim or with a modifier in lower case](887-denied-service-billed-again.md)
+- [888. A FHIR stay was paid for nights that an 837 of its account had billed](888-claim-shares-an-837s-nights.md)
+- [889. A duplicate image was paid if the contract had its own name for the code](889-contracts-own-names.md)
+- [890. A secondary could name another patient's primary, and outlive its own](890-secondary-names-another-patient.md)
+- [891. A second `claim upgrade` missed a primary that an older program had corrected](891-second-upgrade-misses-a-correction.md)
+- [892. `claim upgrade` neither linked nor listed a typed secondary that had its own member id](892-upgrade-silent-on-a-secondary.md)
+- [893. Expelling a secondary insurer froze the claims to the primary](893-expelled-secondary-freezes-primary.md)
+- [894. A claim to a second insurer was too large once its account had about 140 claims](894-account-refused-below-its-limit.md)
+- [895. A claim to a patient's new insurer started a search for each earlier claim, and failed](895-new-member-id-refused.md)
+- [896. A file's new Claims were saved before its own earlier cancellations](896-file-rebills-before-its-voids.md)
+- [897. No interim bill could be saved once a patient's claims had passed 32 MiB](897-history-blocks-interim-bills.md)
+- [898. Each interim bill read every claim that its patient had ever had](898-interim-bills-take-quadratic-time.md)

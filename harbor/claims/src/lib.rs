@@ -50,7 +50,8 @@ pub use model::records::{
 pub use model::refunded::Refunded;
 pub use model::seats::{HospitalSeat, check_seats, has_tables, hospital_seats};
 pub use model::tables::{
-    AUDITOR, HOSPITAL, INSURER, admit_auditors, care_tables, claims_tables, keep_contracts_everywhere, tables,
+    AUDITOR, HOSPITAL, INSURER, admit_auditors, care_tables, claims_tables,
+    keep_contracts_everywhere, tables,
 };
 pub use operations::adjudicating::{Adjudicate, price};
 pub use operations::amending::{Amendment, Correct, Corrected, Reverse, Void};

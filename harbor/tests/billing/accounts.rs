@@ -1,6 +1,7 @@
 //! An account's care is paid once, however it is split into bills, and each entry acts on its own claim and version.
 
 mod later;
+mod once;
 
 use std::time::{Duration, SystemTime};
 
@@ -1038,8 +1039,14 @@ fn a_large_transaction_voids_long_claims_and_bills_another_insurer_in_their_plac
         claim["item"] = (1..=20).map(item).collect();
         claim
     }));
-    // Each day takes a key, so these do not fit in one transaction.
-    assert_eq!(saved(claims.clone()), 0);
+    // Each month takes a key for each name, so these do not fit in one transaction.
+    let mut longer = claims.clone();
+    for item in longer.iter_mut().flat_map(|it| it["item"].as_array_mut().unwrap()) {
+        item["servicedDate"] =
+            format!("{}-01-01", 2000 + item["sequence"].as_u64().unwrap()).into();
+    }
+    longer.iter_mut().for_each(|it| it["identifier"][0]["system"] = "urn:longer".into());
+    assert_eq!(saved(longer), 0);
     desk.refuses("fhir submit in --directory directory --as m7", "transaction");
     assert_eq!(saved_as("batch", claims.clone()), 49);
     let mut again = claims[0].clone();

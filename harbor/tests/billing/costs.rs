@@ -26,9 +26,9 @@ coordinate                         1      4      0     13      4
 refund                             3      5      0     11      3
 submit another                     1      1      0      8      3
 adjudicate, deductible in use      2      4      0     13      2
-correct                            3     14      0     24      7
+correct                            2     10      0     21      4
 adjudicate the correction          5      8      0     20      2
-void                               2      5      0     10      1
+void                               2      5      0     11      2
 reverse                            4      8      0     12      1
 ";
 

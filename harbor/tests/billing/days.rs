@@ -414,11 +414,11 @@ async fn an_earlier_releases_approval_of_future_care_is_not_paid_and_gets_its_ke
     desk.refuses(&format!("claim pay {future}"), "which is in the future");
     desk.said(&format!("claim pay {past}"));
 
-    // When its day has come, a copy is found by that key. One of the other is found by a search.
+    // A copy of either is then found by its key.
     let keys = || desk.said("scan service/r0/W1001/m0/ --json").lines().count();
     assert_eq!(keys(), 0);
     desk.said("claim upgrade");
-    assert_eq!(keys(), 1);
+    assert_eq!(keys(), 2);
 }
 
 #[test]
@@ -471,7 +471,10 @@ fn a_rooms_units_are_days_however_it_is_billed() {
         stay["item"][0]["productOrService"] = json!({ "coding": [{ "system": "https://www.nubc.org/CodeSystem/RevenueCodes", "code": "0120" }] });
         stay["item"][0]["servicedDate"] = "2020-12-30".into();
         stay["item"][0]["quantity"] = json!({ "value": days });
-        assert_eq!([ruled(&desk, &typed), ruled(&desk, &desk.bill("fhir", stay))], [[expected]; 2]);
+        let stay = desk.bill("fhir", stay);
+        assert_eq!([ruled(&desk, &typed), ruled(&desk, &stay)], [[expected]; 2]);
+        // The next Claim has the same nights.
+        desk.said(&format!("claim void {stay} --as m7"));
     }
     let anaesthesia = claim("W1001", 9);
     desk.said(&format!("claim submit {anaesthesia} --line 00142=600.00,5,2020-12-30 --as m7"));

@@ -86,7 +86,8 @@ async fn forget_what_was_met(desk: &Desk, whole: bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn so_does_one_that_an_earlier_release_made() {
-    let desk = Desk::open_under(&Plan { tables: crate::exchange::fewest_tables(), ..harbor_plan(1, 8) });
+    let desk =
+        Desk::open_under(&Plan { tables: crate::exchange::fewest_tables(), ..harbor_plan(1, 8) });
     let enrol = |dollars: u32| {
         desk.said(&format!("claim enrol r0 ada --from 2025-01-01 --deductible {dollars}"))
     };

@@ -25,10 +25,8 @@ const LOADED: [&str; 10] = [
 ];
 
 async fn open_for_loading() -> Desk {
-    let desk = Desk::beside(TestCluster::start(&Plan {
-        tables: fewest_tables(),
-        ..harbor_plan(1, 8)
-    }));
+    let desk =
+        Desk::beside(TestCluster::start(&Plan { tables: fewest_tables(), ..harbor_plan(1, 8) }));
     let open = |table: &mut TableTerms| {
         (table.consults, table.changes, table.rules, table.transfer) = Default::default();
         (table.write, table.look_up) = (vec![LOADER.into()], vec![LOADER.into()]);

@@ -135,11 +135,15 @@ fn they_are_linked_by_each_day_of_a_period_as_it_has_been_corrected() {
 }
 
 #[test]
-fn a_claim_has_at_most_150_days() {
+fn a_claim_has_as_many_months_as_a_transaction_holds() {
     let desk = with_two_insurers();
     let since = |insurer, identifier, day| claim_to(insurer, identifier, &[("73721", day, SCAN.2)]);
-    desk.bill("fhir", since(0, "A", "2026-08-07"));
-    assert!(is_held(&desk, &desk.bill("fhir", since(1, "B", "2026-08-08"))));
-    assert!(desk.submit("fhir", since(0, "C", "2026-08-06")).is_empty());
-    desk.refuses("fhir submit in --directory directory --as m7", "at most 150 days");
+    // Each goes by its identifier, its patient and its member id, and these have 66 months.
+    desk.bill("fhir", since(0, "A", "2021-08-01"));
+    assert!(is_held(
+        &desk,
+        &desk.bill("fhir", claim_to(1, "B", &[("73721", "2023-05-06", "2023-05-06")]))
+    ));
+    assert!(desk.submit("fhir", since(0, "C", "2021-07-31")).is_empty());
+    desk.refuses("fhir submit in --directory directory --as m7", "can be at most 200");
 }

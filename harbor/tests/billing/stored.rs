@@ -118,11 +118,24 @@ fn settle_all(desk: &Desk) {
     assert_eq!(desk.balance(), 96_000 + 80_000 + 96_000 + 20_000);
 }
 
+/// The insurer goes on. The hospital could not check a claim against its others, so it saves none.
+fn settle_without_billing(desk: &Desk) {
+    let claim = |id: u8| format!("claim/r0/W1001/m7/m0/{id}");
+    desk.said("claim upgrade");
+    desk.said(&format!("claim pay {}", claim(2)));
+    assert_eq!(owed(desk, &claim(3)), [96_000, 24_000], "by its own offer and enrolment");
+    let second = "claim/r0/W1002/m7/m0/7556638213737709";
+    assert_eq!(owed(desk, second), [20_000, 0], "it has no `left`, and is capped by its document");
+    for words in ["claim upgrade".into(), format!("claim submit {} --line 73721=1850", claim(7))] {
+        desk.refuses(&format!("{words} --as m7"), "must be amended");
+    }
+    desk.said("claim contract m7 73721=800");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn stored_claims_are_settled_before_the_charter_is_amended() {
     let desk = stored().await;
-    settle_all(&desk);
-    desk.said("claim contract m7 73721=800");
+    settle_without_billing(&desk);
     desk.said("claim accept m0 --as m7");
     let dated = desk.run("claim contract m7 73721=800 --from 2030-01-01");
     assert!(String::from_utf8_lossy(&dated.stderr).contains("must be amended"), "{dated:?}");
@@ -150,7 +163,7 @@ async fn a_stored_claim_that_is_voided_and_billed_anew_meets_the_deductible() {
 
 /// The amendment brings new fields, and has the insurer run off. Neither counts until it is in force.
 #[tokio::test(flavor = "multi_thread")]
-async fn claims_are_billed_and_settled_while_the_amendment_is_pending() {
+async fn claims_are_settled_while_the_amendment_is_pending() {
     let desk = stored().await;
     let tables = [crate::exchange::fewest_tables(), ledgerline_client::secrecy_tables(true)];
     commit_ahead(&desk.cluster, 86_400, |terms| {
@@ -158,8 +171,7 @@ async fn claims_are_billed_and_settled_while_the_amendment_is_pending() {
         terms.running_off.push("m0".into());
     })
     .await;
-    settle_all(&desk);
-    desk.said("claim contract m7 73721=800");
+    settle_without_billing(&desk);
 }
 
 #[tokio::test(flavor = "multi_thread")]

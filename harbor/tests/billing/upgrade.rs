@@ -1,7 +1,8 @@
 //! The step that each member runs over its stored claims, and what waits for it.
 
-use ledgerline_client::Level;
+use ledgerline_client::{Level, Transaction};
 use ledgerline_cluster::Plan;
+use ledgerline_harbor::{claims_tables, traces};
 use serde_json::{Value, json};
 
 use super::accounts::{add_second_insurer, with_second_insurer};
@@ -10,7 +11,8 @@ use super::reloading::{exported, load};
 use super::rivals::is_held;
 use crate::common::TestCluster;
 use crate::common::changes::amend;
-use crate::exchange::harbor_plan;
+use crate::common::tools::succeed;
+use crate::exchange::{harbor_plan, write};
 
 const NOT_UPGRADED: &str = "must first run `ledgerline claim upgrade`";
 
@@ -116,28 +118,91 @@ async fn after_going_back() -> Desk {
     add_claims_of(&old, new, "m6")
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_older_programs_claims_count_without_another_run() {
-    let desk = after_going_back().await;
-    desk.said("claim enrol r0 W1001 --as m1");
-    let to_second = |number| format!("claim/r0/W1001/m7/m1/{number}");
-    desk.refuses(&typed(&to_second(1), "A"), "m0 is billed");
-    amend(&desk.cluster, |terms| terms.level = Level::THIRD).await;
-    desk.refuses(&typed(&to_second(1), "A"), "m0 is billed");
-
-    desk.said(&typed(&to_second(2), "B"));
-    assert!(!is_held(&desk, &to_second(2)));
-    desk.said(&format!("claim void {TO_FIRST} --as m7"));
-    desk.said(&typed(&to_second(1), "A"));
-    assert!(!is_held(&desk, &to_second(1)));
+/// The level shuts that program out, and this one then bills only once it has entered all that was left.
+async fn raise_and_upgrade(desk: &Desk) -> Vec<Value> {
+    amend(&desk.cluster, |terms| terms.level = Level::FOURTH).await;
+    desk.refuses(&typed("claim/r0/Z9/m7/m1/9", "A"), NOT_UPGRADED);
+    desk.refuses(&format!("claim void {TO_FIRST} --as m7"), NOT_UPGRADED);
+    findings(desk, "")
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "bug 741:")]
-async fn an_older_programs_claims_count_under_another_id_for_the_patient() {
+async fn an_older_programs_claims_count_under_any_id_for_the_patient() {
+    let desk = after_going_back().await;
+    desk.said("claim enrol r0 W1001 --as m1");
+    assert_eq!(raise_and_upgrade(&desk).await, [Value::Null; 0]);
+    let to_second = |patient, number| format!("claim/r0/{patient}/m7/m1/{number}");
+    desk.refuses(&typed(&to_second("W1001", 1), "A"), "m0 is billed");
+    desk.said(&typed(&to_second("Z9", 1), "A"));
+    assert!(is_held(&desk, &to_second("Z9", 1)), "both insurers would pay as the primary");
+
+    desk.said(&typed(&to_second("W1001", 2), "B").replace("01-04", "01-03"));
+    assert!(!is_held(&desk, &to_second("W1001", 2)));
+    desk.said(&format!("claim void {TO_FIRST} --as m7"));
+    desk.said(&typed(&to_second("W1001", 1), "A"));
+    assert!(!is_held(&desk, &to_second("W1001", 1)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_two_programs_have_both_billed_before_the_raise_is_listed() {
     let (desk, to_second) = (after_going_back().await, "claim/r0/Z9/m7/m1/1");
     desk.said(&typed(to_second, "A"));
-    assert!(is_held(&desk, to_second), "bug 741: both insurers would pay as the primary");
+    let mut found = raise_and_upgrade(&desk).await;
+    found.sort_by_key(|it| it["claim"].to_string());
+    let finding = |claim, payer| {
+        let finding =
+            format!("it may bill the same care as claim 1 to {payer}: correct or void one");
+        json!({ "claim": claim, "finding": finding })
+    };
+    assert_eq!(found, [finding(TO_FIRST, "m1"), finding(to_second, "m0")]);
+}
+
+/// Writes a claim on the account `A` as an earlier release did, with no entry and no link.
+fn store(desk: &Desk, claim: &str, place: &str) {
+    let fields = "procedures=73721 units=1000 charges=185000 offer=1 replaces=none revision=0";
+    let details = json!({ "reference": "A", "lines": [[[], "2027-01-04"]] });
+    desk.write_claim(claim, &format!("{fields} place={place}\n{details}\n")).unwrap();
+}
+
+#[test]
+fn each_run_links_a_secondary_by_its_account_or_lists_it_if_its_primary_has_gone() {
+    let tables = [claims_tables(false), traces::tables(false)].concat();
+    let desk = add_second_insurer(Desk::open_under(&Plan { tables, ..harbor_plan(1, 8) }));
+    let (secondary, listed) = ("claim/r0/Z9/m7/m1/1", || findings(&desk, ""));
+    store(&desk, TO_FIRST, "1");
+    store(&desk, secondary, "2 left=185000");
+    assert!(listed().iter().any(|it| it["finding"].to_string().contains("has not been ruled on")));
+    desk.said(&format!("claim deny {TO_FIRST} PR-96"));
+    assert_eq!(listed(), [Value::Null; 0]);
+    desk.refuses(&typed("claim/r0/W1001/m7/m0/2", "B"), "m1 has been billed for it");
+
+    // An older program follows no link.
+    let [void, status] = ["void", "status"].map(|it| TO_FIRST.replacen("claim", it, 1));
+    let writes = ["create", &void, "returned=0 replaced_by=none", "put", &status, "stage=voided"];
+    succeed(desk.command("txn --as m7").args(writes));
+    let finding =
+        format!("it may follow {TO_FIRST}, which has been corrected or voided: correct or void it");
+    assert_eq!(listed(), [json!({ "claim": secondary, "finding": finding })]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_stored_claims_of_one_account_are_all_entered() {
+    let tables = [claims_tables(false), traces::tables(false)].concat();
+    let desk = add_second_insurer(Desk::open_under(&Plan { tables, ..harbor_plan(1, 8) }));
+    let fields = "units=1000 charges=100 offer=1 replaces=none revision=0 place=1";
+    let details = json!({ "reference": "A", "lines": [[[], "2027-01-04"]] });
+    let store = |transaction: &Transaction| {
+        for id in 0..200 {
+            let code = if id == 150 { 73721 } else { 99213 };
+            let claim = format!("procedures={code} {fields}\n{details}\n");
+            transaction.create(format!("claim/r0/W1001/m7/m0/{id}"), claim);
+            transaction.create(format!("status/r0/W1001/m7/m0/{id}"), "stage=submitted");
+        }
+    };
+    write(&desk.cluster.client(7).await, store).await.unwrap();
+    assert_eq!(findings(&desk, ""), [Value::Null; 0]);
+    desk.said(&typed("claim/r0/Z9/m7/m1/1", "A"));
+    assert!(is_held(&desk, "claim/r0/Z9/m7/m1/1"));
 }
 
 /// Each comes from a consortium of its own, so neither was told apart when it came.

@@ -213,8 +213,7 @@ async fn stall(cluster: &TestCluster, client: &Client, logged: &mut Logged) {
 #[tokio::test]
 async fn a_regions_keys_and_values_are_in_its_own_traffic_and_disks_and_no_others() {
     // Without encryption or pseudonyms, which would hide a marker that had left its region.
-    let tables =
-        [crate::exchange::fewest_tables(), ledgerline_cluster::trace_tables()].concat();
+    let tables = [crate::exchange::fewest_tables(), ledgerline_cluster::trace_tables()].concat();
     let cluster = TestCluster::create(&Plan { tables, ..harbor_plan(2, 8) });
     let replicas = cluster.replicas();
     let tapped: Vec<_> = replicas.iter().map(|replica| Tapped::start(&cluster, *replica)).collect();

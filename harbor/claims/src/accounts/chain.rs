@@ -71,8 +71,10 @@ impl Chain {
         for Followed { id, version, lines } in found.into_values() {
             let lineage = opened_lineage(transaction, &id).await?;
             let all = services(&lineage);
-            let is_denied = |at: usize| version.ruled().get(at).is_some_and(|it| it.denial.is_some());
-            let ruled = lines.iter().map(|at| Service { is_denied: is_denied(*at), ..all[*at].clone() });
+            let is_denied =
+                |at: usize| version.ruled().get(at).is_some_and(|it| it.denial.is_some());
+            let ruled =
+                lines.iter().map(|at| Service { is_denied: is_denied(*at), ..all[*at].clone() });
             entry.push(party(transaction, &id, &lineage).await?, ruled.collect());
             ids.push(id);
         }

@@ -167,7 +167,8 @@ async fn beside(
         transaction.scan(KeyRange::prefix(denial.prefix(Status::NAME)), usize::MAX),
         transaction.scan_aside(denial.prefix(Claim::NAME)),
     )?;
-    let mut stored: BTreeMap<Key, Value> = stored.into_iter().map(|it| (it.key, it.value)).collect();
+    let mut stored: BTreeMap<Key, Value> =
+        stored.into_iter().map(|it| (it.key, it.value)).collect();
     let mut all = Vec::new();
     for (key, status) in statuses {
         let stands = Status::from_value(&status).is_some_and(|it| !it.stage.is_void());

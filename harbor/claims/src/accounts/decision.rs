@@ -49,7 +49,10 @@ pub(crate) enum Verdict {
     /// It rests on this insurer's denial of a service that another claim bills.
     DenialOvertaken(String),
     /// A claim `to` a later plan rests on that `claim`'s denial of the service.
-    DenialPassedOn { claim: u64, to: String },
+    DenialPassedOn {
+        claim: u64,
+        to: String,
+    },
 }
 
 /// A line in one member of a chain.
@@ -79,8 +82,9 @@ pub(crate) fn decide(ours: &Entry, theirs: &Entry, fates: &Fates) -> Verdict {
     if ours.has(theirs.own().key) || theirs.has(ours.own().key) {
         return Verdict::Clear;
     }
-    let [ours, theirs] = [ours, theirs]
-        .map(|entry| Vec::from_iter(entry.lines.iter().filter_map(|it| standing(entry, it, fates))));
+    let [ours, theirs] = [ours, theirs].map(|entry| {
+        Vec::from_iter(entry.lines.iter().filter_map(|it| standing(entry, it, fates)))
+    });
     let pairs = ours.iter().flat_map(|one| theirs.iter().map(move |other| (one, other)));
     pairs.map(|(one, other)| compare(one, other, fates)).max().unwrap_or(Verdict::Clear)
 }
@@ -138,9 +142,10 @@ fn rivalry([a, b]: [Step; 2], [new, other]: [Step; 2], draw_on_one_line: bool) -
         return Verdict::Clear;
     }
     // Under another member id, it may be a sibling's.
-    let is_sure = [a.party.member, new.party.member].contains(&b.party.member)
-        && alike
-        && !(is_denied && a.service.is_a_repeat() != b.service.is_a_repeat());
+    let is_sure =
+        [a, new].iter().any(|it| [b.party.member, other.party.member].contains(&it.party.member))
+            && alike
+            && !(is_denied && a.service.is_a_repeat() != b.service.is_a_repeat());
     match is_sure {
         true if b.service.is_denied => {
             Verdict::DenialPassedOn { claim: b.party.number, to: other.party.payer.clone() }

@@ -30,12 +30,17 @@ impl Nearby {
             days.extend(versions.iter().flat_map(|it| Shown::or_bare(it).days));
         }
         let rooms = Vec::from_iter(
-            entry.lines.iter().zip(rooms).filter(|it| it.1.or(Room::named(&it.0.procedure)).is_some()),
+            entry
+                .lines
+                .iter()
+                .zip(rooms)
+                .filter(|it| it.1.or(Room::named(&it.0.procedure)).is_some()),
         );
         // Rooms that have gained nights run past those days.
         let nights = rooms.iter().filter(|_| is_undated).map(|it| it.0.units.thousandths() / 1_000);
         let more = nights.fold(1, u32::saturating_add).min(366);
-        let widen = |(first, last): Days| (first.previous(), (0..more).fold(last, |it, _| it.next()));
+        let widen =
+            |(first, last): Days| (first.previous(), (0..more).fold(last, |it, _| it.next()));
         let days = days.into_iter().flatten().reduce(span).map(widen);
         Nearby { id: id.clone(), days, has_rooms: !rooms.is_empty() }
     }
@@ -57,7 +62,9 @@ impl Nearby {
         names: &BTreeSet<Tag>,
     ) -> Result<Vec<Story>, Error> {
         match self.has_rooms {
-            true => self.stories(transaction, names, |it| it.services().any(|it| it.is_a_room)).await,
+            true => {
+                self.stories(transaction, names, |it| it.services().any(|it| it.is_a_room)).await
+            }
             false => Ok(Vec::new()),
         }
     }

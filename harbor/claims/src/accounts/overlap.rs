@@ -120,7 +120,8 @@ pub(super) fn is_a_reading(line: &Line) -> bool {
 
 /// A modifier may have been added since, but a left knee is no right one.
 fn are_alike(one: &Line, other: &Line) -> bool {
-    let has = |line: &Line, one: &String| line.modifiers.iter().any(|it| it.eq_ignore_ascii_case(one));
+    let has =
+        |line: &Line, one: &String| line.modifiers.iter().any(|it| it.eq_ignore_ascii_case(one));
     let is_within = |one: &Line, line: &Line| one.modifiers.iter().all(|it| has(line, it));
     one.procedure == other.procedure && (is_within(one, other) || is_within(other, one))
 }

@@ -160,7 +160,10 @@ const RELIED: &str = "relied";
 
 /// The entries that rest on a denial by the plan of the stored `id`. Few plans have any, and for the others this asks no
 /// replica.
-pub(super) async fn read_plan(transaction: &Transaction, id: &ClaimId) -> Result<Vec<Entry>, Error> {
+pub(super) async fn read_plan(
+    transaction: &Transaction,
+    id: &ClaimId,
+) -> Result<Vec<Entry>, Error> {
     if passed::are_kept(transaction.client()) {
         transaction.get_expecting_none(passed::key(id, RELIED)).await?;
     }

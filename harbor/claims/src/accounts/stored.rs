@@ -29,8 +29,12 @@ pub(crate) const ENTRIES: Pass = Pass {
 };
 
 /// What a claim follows may have changed, though the claim has not.
-pub(crate) const LINKS: Pass =
-    Pass { name: "chains", is_whole: true, visit: |visit| Box::pin(link_or_list(visit)), ..ENTRIES };
+pub(crate) const LINKS: Pass = Pass {
+    name: "chains",
+    is_whole: true,
+    visit: |visit| Box::pin(link_or_list(visit)),
+    ..ENTRIES
+};
 
 /// It is the last, so a hospital bills once this has run.
 pub(crate) const CHECKS: Pass =
@@ -52,7 +56,8 @@ async fn with_chain<Work: Future<Output = Result<Option<String>, Error>> + Send>
     let (client, id, work) = (visit.client, &visit.id, &work);
     let revealed = &id.clone().revealed(client.vault()).await?;
     // Many may have one account.
-    let sheets = Sheet::all(&names(revealed, &claim.record), services(&[claim]).iter().map(|it| it.days));
+    let sheets =
+        Sheet::all(&names(revealed, &claim.record), services(&[claim]).iter().map(|it| it.days));
     let batch_on = sheets.first().map(|it| it.queue_key(client));
     let work = |transaction: Transaction| async move {
         let chain = chain_of(&transaction, id).await?;
@@ -138,7 +143,9 @@ async fn link_to_each(
             }
         }
     }
-    places.retain(|place, _| *place < own.own().place && own.chain.iter().all(|it| it.place != *place));
+    places.retain(|place, _| {
+        *place < own.own().place && own.chain.iter().all(|it| it.place != *place)
+    });
 
     let mut finding = None;
     for others in places.into_values() {
@@ -178,7 +185,9 @@ async fn check(visit: &Visit<'_>) -> Result<Option<String>, Error> {
         };
         let how = if verdict == Verdict::InDoubt { "may bill" } else { "bills" };
         let (number, payer) = (other.number, other.payer);
-        Ok(Some(format!("it {how} the same care as claim {number} to {payer}: correct or void one")))
+        Ok(Some(format!(
+            "it {how} the same care as claim {number} to {payer}: correct or void one"
+        )))
     };
     with_chain(visit, claim, work).await
 }

@@ -14,12 +14,12 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use ledgerline_client::{Client, Options, Pace, Transaction, in_parallel};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::accounts::delivery::Purpose;
 use crate::accounts::care::{self, Tag};
+use crate::accounts::delivery::Purpose;
 use crate::accounts::records::Sheet;
 use crate::accounts::stored::CHECKS;
-use crate::documents::shown::Shown;
 use crate::documents::fhir;
+use crate::documents::shown::Shown;
 use crate::store::notes::Name;
 use crate::{Bill, Billed, Bills, Error, Obstacles, Operation};
 

@@ -77,7 +77,8 @@ impl Upgrade {
         }
         let sealed = Renewed::new(client.snapshot_of_all().await?);
         for pass in PASSES.iter().filter(|it| client.role() == Some(it.role)) {
-            let walk = Walk { client, charter, options: &options, sealed: &sealed, pass, upgrade: self };
+            let walk =
+                Walk { client, charter, options: &options, sealed: &sealed, pass, upgrade: self };
             walk.run(&mut tell).await?;
         }
         Ok(())
@@ -121,7 +122,8 @@ impl Walk<'_> {
             }
         }
         if self.pass.is_whole {
-            self.keep(saved, borsh::to_vec(&Reached::default()).expect("it fits in memory")).await?;
+            self.keep(saved, borsh::to_vec(&Reached::default()).expect("it fits in memory"))
+                .await?;
         }
         self.keep("done", Vec::new()).await
     }
@@ -145,7 +147,8 @@ impl Walk<'_> {
     /// The last record of progress, and how many there are.
     async fn read_progress(&self) -> Result<(Option<Reached>, u32), Error> {
         let work = |transaction: Transaction| async move {
-            last_of(|number| transaction.get(self.pass.key(self.client, self.charter, number))).await
+            last_of(|number| transaction.get(self.pass.key(self.client, self.charter, number)))
+                .await
         };
         let (last, count) = self.client.transact_with(self.options.clone(), work).await?.value;
         Ok((last.and_then(|it| borsh::from_slice(&it).ok()), count))

@@ -18,8 +18,7 @@ const REOPENED: &str =
 
 const PASSED_ON: &str = "it leaves the patient less than the next plan has been billed for, so the hospital must correct that claim";
 
-const RIVAL: &str =
-    "its hospital has billed another insurer, or this one on another claim, for what may be the same care";
+const RIVAL: &str = "its hospital has billed another insurer, or this one on another claim, for what may be the same care";
 
 /// What a claim and its document say together.
 pub(crate) struct Shown {
@@ -112,7 +111,9 @@ impl Shown {
         } else {
             return Ok(shown);
         };
-        for (is_a_sum, codes) in shown.sums.iter_mut().zip(&shown.codes).filter(|it| !it.1.is_empty()) {
+        for (is_a_sum, codes) in
+            shown.sums.iter_mut().zip(&shown.codes).filter(|it| !it.1.is_empty())
+        {
             *is_a_sum = codes.iter().all(|it| is_revenue_code(it));
         }
         shown.add(findings);

@@ -18,9 +18,9 @@ use super::subjects::{about_one_claim, respelt};
 use super::submitting::fetch_terms;
 use crate::accounts::account::Account;
 use crate::accounts::later::resting_on;
-use crate::accounts::{numbers, records};
 use crate::accounts::overlap::Change;
 use crate::accounts::stored::CHECKS;
+use crate::accounts::{numbers, records};
 use crate::documents::shown::Shown;
 use crate::model::days::{DAY, micros};
 use crate::model::tables::is_expelled;
@@ -258,7 +258,9 @@ fn reopen_after<'a>(
             let name = format!("claim {} to {}", version.id.id, version.id.payer);
             // Its money is frozen, so its lines stay live.
             if is_expelled(transaction.client(), &version.id.payer) {
-                told.push(format!("{name} rests on it, and stays as it is, since that insurer has been expelled"));
+                told.push(format!(
+                    "{name} rests on it, and stays as it is, since that insurer has been expelled"
+                ));
                 continue;
             }
             told.push(format!(

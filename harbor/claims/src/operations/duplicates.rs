@@ -188,7 +188,8 @@ fn are_of_two_kinds(claims: [&Claim; 2]) -> bool {
 /// operation. A physician's part of an image or a test (CPT's 70000 to 89999) has the modifier 26, and a drug has no such
 /// part. A name of the contract's own may stand for either.
 fn has_two_parts<'a>(codes: impl Iterator<Item = &'a String>) -> bool {
-    let is_standard = |it: &&String| it.len() == 5 && it.bytes().skip(1).take(3).all(|it| it.is_ascii_digit());
+    let is_standard =
+        |it: &&String| it.len() == 5 && it.bytes().skip(1).take(3).all(|it| it.is_ascii_digit());
     let mut standard = codes.filter(is_standard).peekable();
     standard.peek().is_some() && standard.all(|it| !it.starts_with(['7', '8', 'J', 'j']))
 }
@@ -414,7 +415,8 @@ async fn write_keys(visit: &Visit<'_>) -> Result<Option<String>, Error> {
         let shown = &Shown::or_bare(&lineage[0].record);
         // Of two duplicates, the one that is visited second finds the other's keys.
         let mut found =
-            Duplicates::find_keyed_from(Day::FIRST, &transaction, id, &lineage, shown, &lines).await?;
+            Duplicates::find_keyed_from(Day::FIRST, &transaction, id, &lineage, shown, &lines)
+                .await?;
         let finding = found.doubts.drain(..).next();
         found.save(&transaction);
         Ok(finding)

@@ -68,7 +68,9 @@ async fn require_care_given(
     ruling: &Dated<Response>,
 ) -> Result<(), Error> {
     let client = transaction.client();
-    if rulings_checked_since(client.charter().at(client.now())).is_some_and(|since| ruling.at >= since) {
+    if rulings_checked_since(client.charter().at(client.now()))
+        .is_some_and(|since| ruling.at >= since)
+    {
         return Ok(());
     }
     let shown = Shown::or_bare(&opened_claim(transaction, id).await?.record);

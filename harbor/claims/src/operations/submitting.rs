@@ -17,7 +17,7 @@ use crate::accounts::{checking, later, numbers};
 use crate::documents::shown;
 use crate::documents::shown::Shown;
 use crate::model::records::Cover;
-use crate::model::tables::{declares, is_expelled};
+use crate::model::tables::is_expelled;
 use crate::store::pseudonyms::require_hidden;
 use crate::store::source::{find_dated, require};
 use crate::store::{bodies, origin};
@@ -97,7 +97,11 @@ impl Submit {
             require::<Contract>(transaction, id.contract().key()),
             Box::pin(async {
                 let is_first = earlier.is_empty() && self.opens_account();
-                if is_checked { checking::fetch(transaction, id, &lineage, is_first).await } else { Ok(()) }
+                if is_checked {
+                    checking::fetch(transaction, id, &lineage, is_first).await
+                } else {
+                    Ok(())
+                }
             }),
             CHECKS.require(transaction),
         )?;
@@ -122,9 +126,6 @@ impl Submit {
             return Err(Error::Missing(Contract::NAME));
         }
         (claim.offer, claim.in_force) = match earlier.first() {
-            Some(replaced) if !declares(client, "claim", "in_force") => {
-                (replaced.record.offer, None)
-            }
             Some(replaced) => {
                 offer_of_correction(transaction, id, &contract, &replaced.record, days, billed)
                     .await?
@@ -144,20 +145,15 @@ impl Submit {
         let given = Vec::from_iter(cover.iter().flat_map(|cover| cover.record.places(days)));
         let place = self.place_among(&shown, &given, earlier)?;
         let (left, in_all) = self.left_of_lines(place, &shown)?.unzip();
-        if declares(client, "claim", "place") {
-            // What a document that fails its checks says of other plans is not known.
-            let is_known = place > 1
-                || self.place.is_some()
-                || shown.place.is_some()
-                || (is_sound && !shown::may_hide_a_plan(earlier));
-            (claim.place, claim.left) = (is_known.then_some(place), left);
-            claim.left_in_all = in_all.flatten();
-            let has_places =
-                cover.is_some_and(|it| it.record.calendar.0.iter().any(|it| it.value > 0));
-            claim.days = (has_places || !contract.calendar.0.is_empty()).then_some(days);
-        } else if self.left.is_some() {
-            return Err(Error::OldCharter("what is left of a claim that has no 837 or FHIR Claim"));
-        }
+        // What a document that fails its checks says of other plans is not known.
+        let is_known = place > 1
+            || self.place.is_some()
+            || shown.place.is_some()
+            || (is_sound && !shown::may_hide_a_plan(earlier));
+        (claim.place, claim.left) = (is_known.then_some(place), left);
+        claim.left_in_all = in_all.flatten();
+        let has_places = cover.is_some_and(|it| it.record.calendar.0.iter().any(|it| it.value > 0));
+        claim.days = (has_places || !contract.calendar.0.is_empty()).then_some(days);
         if place > 1 && self.after.is_none() && self.mark.is_none() {
             return Err(Error::NoEarlierClaim);
         }
@@ -165,7 +161,7 @@ impl Submit {
             Box::pin(later::link(transaction, id, &claim, earlier)).await?;
         }
         if is_checked {
-            (lineage[0].record.place, lineage[0].record.left) = (Some(place), claim.left.clone());
+            lineage[0].record = claim.clone();
             claim.has_rival = Box::pin(checking::admit(transaction, id, &lineage)).await?;
         }
         let status = Status { stage: Stage::Submitted, note: self.note.clone() };

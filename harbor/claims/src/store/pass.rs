@@ -82,7 +82,8 @@ impl Pass {
         client.learn_charter(options.timeout).await?;
         let charter = client.charter().at(client.now());
         if self.is_due(client, charter) {
-            let work = |it: Transaction| async move { it.get(self.key(client, charter, "done")).await };
+            let work =
+                |it: Transaction| async move { it.get(self.key(client, charter, "done")).await };
             client.transact_with(options, work).await?.value.ok_or(Error::NotUpgraded)?;
         }
         Ok(())
@@ -109,7 +110,9 @@ impl Pass {
 
     /// When it last became due, in microseconds.
     fn start(&self, charter: &Charter) -> u64 {
-        micros((self.anew_since)(charter).into_iter().fold(origin::loaded_before(charter), Ord::max))
+        micros(
+            (self.anew_since)(charter).into_iter().fold(origin::loaded_before(charter), Ord::max),
+        )
     }
 }
 

@@ -226,7 +226,7 @@ fn a_primary_claim_stands_while_its_secondary_cannot_be_reopened() {
 fn a_late_charges_secondary_claim_follows_only_that_late_charge() {
     for frequency in [7, 8] {
         let desk = with_second_insurer();
-        paid(&desk, &to_first_plan(4, "A", 1));
+        paid(&desk, &to_first_plan(4, "A", 1).replace("D8*20270104", "D8*20270103"));
         let late = denied(&desk, desk.bill("x12", to_first_plan(5, "A", 5)));
         pay_as_second_plan(&desk, &desk.bill("x12", to_second_plan("20270106*0900", 5, &late)));
         desk.bill("x12", made("20270107*0900", &scan("A", frequency, number(&late), 1850)));
@@ -313,7 +313,9 @@ async fn the_upgrade_links_stored_secondary_claims_and_lists_those_that_are_outd
     desk.refuses(&format!("claim submit {SECOND}9 {SCAN} --as m7"), "claim upgrade");
 
     let said = desk.said("claim upgrade --as m7");
-    assert!(said.contains(&outdated[1]) && said.contains("with 1 finding"), "{said}");
+    // It follows nothing, and so both it and the correction may be paid in full.
+    let listed = Vec::from_iter(said.lines().filter_map(|it| Some(it.split_once("  ")?.0)));
+    assert_eq!(listed, [&outdated[1], "claim/r0/W1001/m7/m0/3", &outdated[1]], "{said}");
     for (primary, balance) in [(&sound[0], 240_000), (&turned_away, 120_000)] {
         desk.said(&format!("claim void {primary} --as m7"));
         assert_eq!(desk.balance(), balance);

@@ -446,8 +446,7 @@ async fn a_secondary_insurers_hold_on_its_own_patient_keeps_that_ones_link() {
 #[tokio::test(flavor = "multi_thread")]
 async fn without_pseudonyms_a_hold_that_has_lost_its_name_still_keeps_a_link() {
     let tables =
-        [crate::exchange::fewest_tables(), ledgerline_client::secrecy_tables(false)]
-            .concat();
+        [crate::exchange::fewest_tables(), ledgerline_client::secrecy_tables(false)].concat();
     let desk = Desk::open_under(&Plan { tables, ..harbor_plan(1, 8) });
     desk.said("claim enrol r0 ada --coinsurance 20");
     for command in ["keys rotate", "claim enrol r0 ada2 --place 2", "keys hold m1 ada2"] {

@@ -28,7 +28,8 @@ pub(crate) fn id_of(document: &[u8]) -> Option<String> {
 /// All that the Claim that a document is calls its patient. A reference has no server and no version.
 pub(crate) fn names_of_patient(document: &[u8]) -> Vec<String> {
     let Ok((Resource { mut patient, .. }, _)) = Resource::read(document) else { return Vec::new() };
-    let id = patient.reference.as_ref().and_then(|it| it.rsplit_once("Patient/")?.1.split('/').next());
+    let id =
+        patient.reference.as_ref().and_then(|it| it.rsplit_once("Patient/")?.1.split('/').next());
     patient.reference = id.map(|id| format!("Patient/{id}")).or(patient.reference.clone());
     patient.names().collect()
 }

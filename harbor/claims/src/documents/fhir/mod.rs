@@ -17,7 +17,8 @@ pub(crate) mod size;
 pub(crate) mod times;
 
 pub(crate) use content::{
-    claims_followed, id_of, is_correction, is_institutional, is_same, names_of_patient, without_system,
+    claims_followed, id_of, is_correction, is_institutional, is_same, names_of_patient,
+    without_system,
 };
 pub(crate) use names::resource_id;
 pub(crate) use part::{Part, is_partial};
