@@ -39,7 +39,8 @@ only earlier claim, whatever its figures, hides double payments. `decision/drawn
 | A refusal for any omitted claim | A doubt, if the modifiers or charges differ | Siblings may share an account, and a refusal cannot be overruled |
 | A note for every correction and secondary | One only for a claim that came in a file | Any other is noted when it stops being live |
 | A scan of the plan's claims in the transaction, for a claim that rests on a denial | A scan of their statuses, with the claims read aside | Claims never change, and their documents would have passed a transaction's limit |
-| No search by the insurer | Its search stays, until its upgrade has run and for keys that it has given up | An insurer can check what older programs have left, so it need not stop |
+| No search by the insurer | Its search stays, for as long as its upgrade is due | An insurer can check what older programs have left, so it need not stop |
+| Records that are lost with a hospital's key of digests | The upgrade is due again once that key is given up | It can enter the claims anew |
 | Only its own names for a stored claim | Its member id too | Earlier releases asked for no account number |
 
 Entering every claim in a record of its plan and month would have removed the last scan. It would also have added a read to a

@@ -193,6 +193,7 @@ async fn a_member_that_has_lost_every_secret_gets_all_back_from_the_other_party(
         replace_keys(&desk, [number, 6]).await;
         recover(&desk, member, other);
         desk.said(&format!("keys give-up --first-key --as {member}"));
+        desk.said(&format!("claim upgrade --as {member}"));
         assert_eq!(desk.submit("x12", &sent)[0]["result"], "repeated");
         desk.settle(&claim);
         assert_books_agree(&desk, 900);

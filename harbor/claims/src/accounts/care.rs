@@ -149,21 +149,34 @@ pub(crate) fn services(lineage: &[Dated<Claim>]) -> Vec<Service> {
 }
 
 /// What the records have of one version.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Entry {
     /// The versions that it follows, in the order of their places, and then itself.
     pub chain: Vec<Party>,
     /// For each of its lines, what that is in each member of the `chain`.
     pub lines: Vec<Vec<Service>>,
+    /// Whether its insurer has been told that it may bill another claim's care.
+    pub is_in_doubt: bool,
 }
 
 impl Entry {
+    /// For a version with so many `lines`. Its chain is still empty.
+    pub fn new(lines: usize) -> Entry {
+        Entry { lines: vec![Vec::new(); lines], ..Entry::default() }
+    }
+
     pub fn own(&self) -> &Party {
         &self.chain[self.chain.len() - 1]
     }
 
     pub fn services(&self) -> impl Iterator<Item = &Service> {
         self.lines.iter().filter_map(|path| path.last())
+    }
+
+    /// Of two for one version. The upgrade may have found what that follows, or have found it erased.
+    pub fn knows_more_than(&self, other: &Entry) -> bool {
+        let size = |it: &Entry| (it.chain.len(), it.own().names.len());
+        size(self) > size(other)
     }
 
     pub fn has(&self, key: Tag) -> bool {

@@ -66,7 +66,7 @@ impl Chain {
             }
         }
 
-        let mut entry = Entry { chain: Vec::new(), lines: vec![Vec::new(); own.lines.len()] };
+        let mut entry = Entry { is_in_doubt: own.has_rival, ..Entry::new(own.lines.len()) };
         let mut ids = Vec::new();
         for Followed { id, version, lines } in found.into_values() {
             let lineage = opened_lineage(transaction, &id).await?;

@@ -43,7 +43,7 @@ pub(crate) async fn admit(
     id: &ClaimId,
     lineage: &[Dated<Claim>],
 ) -> Result<bool, Error> {
-    let chain = with_parts(transaction, id, lineage).await?;
+    let mut chain = with_parts(transaction, id, lineage).await?;
     let unfounded = |payer, why| Err(Error::Unfounded { payer, why });
     if let Some(gone) = chain.withdrawn.first() {
         return unfounded(gone.payer.clone(), "has been corrected or voided");
@@ -53,24 +53,25 @@ pub(crate) async fn admit(
     }
     // The others have just been voided, or were before.
     let replaced = ids_in(id, lineage).skip(1).map(|it| (Tag::of_key(&it), Fate::Void));
-    let is_in_doubt = match judge(transaction, &chain, Fates(replaced.collect())).await? {
-        None => false,
-        Some((Verdict::Clear | Verdict::InDoubt, _)) => true,
-        Some((Verdict::PlaceTaken(payer), _)) => return Err(Error::PlaceTaken(payer)),
-        Some((Verdict::Omits(payer), _)) => return Err(Error::Refused(unnamed(&payer))),
-        Some((Verdict::DenialOvertaken(payer), _)) => {
+    let clashes = judge(transaction, &chain, Fates(replaced.collect())).await?;
+    chain.entry.is_in_doubt = !clashes.is_empty();
+    match clashes.into_iter().map(|(verdict, _)| verdict).max() {
+        None | Some(Verdict::Clear | Verdict::InDoubt) => {}
+        Some(Verdict::PlaceTaken(payer)) => return Err(Error::PlaceTaken(payer)),
+        Some(Verdict::Omits(payer)) => return Err(Error::Refused(unnamed(&payer))),
+        Some(Verdict::DenialOvertaken(payer)) => {
             return unfounded(payer, "has denied a service that another claim still bills");
         }
-        Some((Verdict::DenialPassedOn { claim, to }, _)) => {
+        Some(Verdict::DenialPassedOn { claim, to }) => {
             return Err(Error::DenialPassedOn { claim, to });
         }
-    };
+    }
     enter(transaction, &chain).await?;
     // A typed claim is spared this key.
     if lineage[0].record.mark.is_some() {
         records::note_key(transaction, id);
     }
-    Ok(is_in_doubt)
+    Ok(chain.entry.is_in_doubt)
 }
 
 /// Its chain, in which it also goes by the Claims that it is a part of.
@@ -98,12 +99,12 @@ pub(super) async fn enter(transaction: &Transaction, chain: &Chain) -> Result<()
     Ok(())
 }
 
-/// The gravest verdict on it, with the claim that this is about, unless all are clear. Some `fates` are known already.
+/// Each entry beside which it is not clear, with the verdict. Some `fates` are known already.
 pub(super) async fn judge(
     transaction: &Transaction,
     chain: &Chain,
     mut fates: Fates,
-) -> Result<Option<(Verdict, Party)>, Error> {
+) -> Result<Vec<(Verdict, Entry)>, Error> {
     let Chain { entry: own, ids, .. } = chain;
     let sheets = Sheet::of(own);
     let (named, relied) = try_join!(
@@ -121,7 +122,7 @@ pub(super) async fn judge(
     let mut others = records::distinct(others.into_iter());
     others.retain(|it| !fates.is_void(it.own()) && may_clash(own, it));
     if others.is_empty() {
-        return Ok(None);
+        return Ok(Vec::new());
     }
 
     let like = &ids[ids.len() - 1].clone().revealed(transaction.vault()).await?;
@@ -137,8 +138,8 @@ pub(super) async fn judge(
     };
     let unread = Vec::from_iter(unread.take(FATES));
     fates.0.extend(try_join_all(unread.into_iter().map(read)).await?.into_iter().flatten());
-    let verdicts = others.iter().map(|it| (decide(own, it, &fates), it.own().clone()));
-    Ok(verdicts.filter(|it| it.0 != Verdict::Clear).max_by(|a, b| a.0.cmp(&b.0)))
+    let verdicts = others.into_iter().map(|it| (decide(own, &it, &fates), it));
+    Ok(verdicts.filter(|it| it.0 != Verdict::Clear).collect())
 }
 
 /// An entry may have outlived its claim, if a shard has been lost.

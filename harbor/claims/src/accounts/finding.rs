@@ -15,13 +15,14 @@ use crate::store::notes::Note;
 use crate::{Claim, ClaimId, Error, Story};
 
 impl Account {
-    /// That of an `entry`, and of the `versions` that it may replace, between the parties of the revealed `id`.
+    /// That of an `entry`, and of the `versions` that it may replace, between the parties of `id`.
     pub async fn read(
         transaction: &Transaction,
         id: &ClaimId,
         entry: &Claim,
         versions: &[&Claim],
     ) -> Result<Account, Error> {
+        let id = &id.clone().revealed(transaction.vault()).await?;
         let (all, nearby) = ([&[entry], versions].concat(), &Nearby::new(id, entry, versions));
         let numbers = numbers_of(&all);
         let notes = numbers.iter().map(|it| Note::Shared(x12::name(&id.payer, &[it])));

@@ -123,11 +123,11 @@ impl Sheet {
 
 /// The bytes of a record once it has an `entry`, unless it has that already.
 fn with(mut all: Vec<Entry>, entry: &Entry) -> Result<Option<Vec<u8>>, Error> {
-    if all.contains(entry) {
+    let is_its = |it: &Entry| it.own().key == entry.own().key;
+    if all.iter().any(|it| is_its(it) && !entry.knows_more_than(it)) {
         return Ok(None);
     }
-    // The upgrade may have found what it follows.
-    all.retain(|it| it.own().key != entry.own().key);
+    all.retain(|it| !is_its(it));
     all.push(entry.clone());
     let bytes = borsh::to_vec(&all).expect("encoding into memory cannot fail");
     let why = "the record of one account's or one patient's care in a month is full, at 1 MiB";
@@ -143,13 +143,13 @@ pub(crate) async fn read(transaction: &Transaction, sheets: &[Sheet]) -> Result<
     Ok(distinct(all.into_iter().flat_map(|it| it.into_iter().rev())))
 }
 
-/// Of two for one version, it keeps the one that knows more of what that follows.
+/// Of two for one version, it keeps the one that knows more.
 pub(super) fn distinct(entries: impl Iterator<Item = Entry>) -> Vec<Entry> {
     let (mut all, mut places) = (Vec::<Entry>::new(), BTreeMap::new());
     for entry in entries {
         match *places.entry(entry.own().key).or_insert(all.len()) {
             place if place == all.len() => all.push(entry),
-            place if all[place].chain.len() < entry.chain.len() => all[place] = entry,
+            place if entry.knows_more_than(&all[place]) => all[place] = entry,
             _ => {}
         }
     }

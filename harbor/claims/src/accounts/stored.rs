@@ -24,6 +24,7 @@ pub(crate) const ENTRIES: Pass = Pass {
     role: HOSPITAL,
     needless_from: Level::THIRD,
     anew_since: |charter| care_recorded_since(charter).max(raised_to(charter, Level::FOURTH)),
+    needs_secrets: true,
     is_whole: false,
     visit: |visit| Box::pin(enter_version(visit)),
 };
@@ -173,18 +174,17 @@ async fn check(visit: &Visit<'_>) -> Result<Option<String>, Error> {
     if claim.record.is_reopened {
         return Ok(None);
     }
-    let is_held = claim.record.has_rival;
     let work = |transaction: Transaction, chain: Chain| async move {
-        // Its insurer has been told, or the last pass has listed it.
-        if is_held || !chain.withdrawn.is_empty() {
+        // A doubt on either has told its insurer, or the last pass has listed it.
+        if chain.entry.is_in_doubt || !chain.withdrawn.is_empty() {
             return Ok(None);
         }
         let fates = Fates([(Tag::of_key(id), fate_of(&transaction, id).await?)].into());
-        let Some((verdict, other)) = judge(&transaction, &chain, fates).await? else {
-            return Ok(None);
-        };
+        let clashes = judge(&transaction, &chain, fates).await?.into_iter();
+        let gravest = clashes.filter(|it| !it.1.is_in_doubt).max_by(|a, b| a.0.cmp(&b.0));
+        let Some((verdict, other)) = gravest else { return Ok(None) };
         let how = if verdict == Verdict::InDoubt { "may bill" } else { "bills" };
-        let (number, payer) = (other.number, other.payer);
+        let (number, payer) = (other.own().number, &other.own().payer);
         Ok(Some(format!(
             "it {how} the same care as claim {number} to {payer}: correct or void one"
         )))

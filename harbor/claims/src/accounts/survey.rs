@@ -17,6 +17,7 @@ pub(crate) const NOTES: Pass = Pass {
     role: HOSPITAL,
     needless_from: Level::THIRD,
     anew_since: keys_noted_since,
+    needs_secrets: false,
     is_whole: false,
     visit: |visit| Box::pin(write_notes(visit)),
 };

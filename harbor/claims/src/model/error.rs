@@ -90,7 +90,7 @@ pub enum Error {
     )]
     NoKeyring(String),
     #[error(
-        "this member has claims from an earlier release or a reload, so it must first run `ledgerline claim upgrade`"
+        "this member has claims from an earlier release, a reload or a lost key, so it must first run `ledgerline claim upgrade`"
     )]
     NotUpgraded,
     #[error("{0} has been expelled")]

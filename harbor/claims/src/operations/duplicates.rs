@@ -194,21 +194,11 @@ fn has_two_parts<'a>(codes: impl Iterator<Item = &'a String>) -> bool {
     standard.peek().is_some() && standard.all(|it| !it.starts_with(['7', '8', 'J', 'j']))
 }
 
-/// The first day of care whose every approval has its keys.
-///
-/// That takes the upgrade, if any were made by an earlier release. And those from before the insurer gave up a secret of
-/// its digests cannot be found.
-async fn first_keyed_day(transaction: &Transaction) -> Result<Day, Error> {
+/// Whether every approval has its keys. That takes the upgrade, if any were made by an earlier release.
+async fn are_all_keyed(transaction: &Transaction) -> Result<bool, Error> {
     let client = transaction.client();
-    if rulings_checked_since(client.charter().at(client.now())).is_none()
-        || !SERVICES.is_done(transaction).await?
-    {
-        return Ok(Day::LAST);
-    }
-    Ok(match transaction.vault().remembers_since() {
-        std::time::SystemTime::UNIX_EPOCH => Day::FIRST,
-        since => Day::of(since + DAY).next(),
-    })
+    Ok(rulings_checked_since(client.charter().at(client.now())).is_some()
+        && SERVICES.is_done(transaction).await?)
 }
 
 /// What a ruling repeats of other claims, and the keys that it is to leave.
@@ -228,13 +218,13 @@ impl Duplicates {
         shown: &Shown,
         ruled: &[LineRuling],
     ) -> Result<Duplicates, Error> {
-        let keyed_from = first_keyed_day(transaction).await?;
-        Duplicates::find_keyed_from(keyed_from, transaction, id, lineage, shown, ruled).await
+        let are_keyed = are_all_keyed(transaction).await?;
+        Duplicates::find_if(are_keyed, transaction, id, lineage, shown, ruled).await
     }
 
-    /// It searches the patient's claims only if it has a day before that one.
-    async fn find_keyed_from(
-        keyed_from: Day,
+    /// It searches the patient's claims, unless all their approvals `are_keyed`.
+    async fn find_if(
+        are_keyed: bool,
         transaction: &Transaction,
         id: &ClaimId,
         lineage: &[Dated<Claim>],
@@ -244,13 +234,13 @@ impl Duplicates {
         let (claim, billed) = (&lineage[0].record, Day::of(lineage[lineage.len() - 1].at));
         let service = |at| (at, Service::of(claim, shown, at, billed));
         let mut own = Vec::from_iter(approved(claim, ruled).map(service));
-        let Some(earliest) = own.iter().map(|(_, it)| it.days.0).min() else {
+        if own.is_empty() {
             return Ok(Duplicates::default());
-        };
+        }
         let (mut found, has_every_key) = Duplicates::read(transaction, id, claim, &own).await?;
         let listed = found.lists.values().flat_map(|it| it.iter().rev());
         let mut others = Vec::from_iter(listed.map(|it| id.numbered(*it)));
-        if earliest < keyed_from || !has_every_key {
+        if !(are_keyed && has_every_key) {
             others.extend(Box::pin(search(transaction, id, &own)).await?);
         }
         let replaced = lineage.iter().filter_map(|it| it.record.replaces);
@@ -365,7 +355,7 @@ async fn with_a_procedure_of(
     Ok(alike.map(|(id, _)| id).chain(rest).cloned().collect())
 }
 
-/// The patient's claims from the same hospital that may have one of these services, for days that no key covers.
+/// The patient's claims from the same hospital that may have one of these services, where keys do not list them all.
 async fn search(
     transaction: &Transaction,
     id: &ClaimId,
@@ -394,6 +384,7 @@ pub(crate) const SERVICES: Pass = Pass {
     role: INSURER,
     needless_from: Level::THIRD,
     anew_since: rulings_checked_since,
+    needs_secrets: true,
     is_whole: false,
     visit: |visit| Box::pin(write_keys(visit)),
 };
@@ -415,8 +406,7 @@ async fn write_keys(visit: &Visit<'_>) -> Result<Option<String>, Error> {
         let shown = &Shown::or_bare(&lineage[0].record);
         // Of two duplicates, the one that is visited second finds the other's keys.
         let mut found =
-            Duplicates::find_keyed_from(Day::FIRST, &transaction, id, &lineage, shown, &lines)
-                .await?;
+            Duplicates::find_if(true, &transaction, id, &lineage, shown, &lines).await?;
         let finding = found.doubts.drain(..).next();
         found.save(&transaction);
         Ok(finding)

@@ -18,6 +18,7 @@ pub(crate) const DEDUCTIBLES: Pass = Pass {
     role: INSURER,
     needless_from: Level::THIRD,
     anew_since: keys_noted_since,
+    needs_secrets: false,
     is_whole: false,
     visit: |visit| Box::pin(note_ruling(visit)),
 };

@@ -22,6 +22,8 @@ pub(crate) struct Pass {
     pub needless_from: Level,
     /// When a charter last made it due again, besides by a reload. What it did before then is not enough.
     pub anew_since: fn(&Charter) -> Option<SystemTime>,
+    /// Whether it is also due again once the member has given up a secret of its digests, by which its records are found.
+    pub needs_secrets: bool,
     /// Whether each run visits every claim, and not only those that have changed since the last.
     pub is_whole: bool,
     /// Deals with one version of a claim, and gives what a person should know of it. It must be safe to repeat.
@@ -90,7 +92,7 @@ impl Pass {
     }
 
     fn is_due(&self, client: &Client, charter: &Charter) -> bool {
-        let (start, me) = (self.start(charter), client.name());
+        let (start, me) = (self.start(client, charter), client.name());
         let is_older =
             |it: &&Charter| it.level() < self.needless_from || micros(it.begins().date()) < start;
         // At level 1 every write is refused, with what is to be done first.
@@ -104,15 +106,15 @@ impl Pass {
 
     /// These records hold only times, so they need no keyring.
     pub fn key(&self, client: &Client, charter: &Charter, record: impl std::fmt::Display) -> Key {
-        let (me, start) = (client.name(), self.start(charter));
+        let (me, start) = (client.name(), self.start(client, charter));
         format!("{IDEMPOTENCY_TABLE}/{me}/upgrade-{}-{start}-{record}", self.name).into()
     }
 
     /// When it last became due, in microseconds.
-    fn start(&self, charter: &Charter) -> u64 {
-        micros(
-            (self.anew_since)(charter).into_iter().fold(origin::loaded_before(charter), Ord::max),
-        )
+    fn start(&self, client: &Client, charter: &Charter) -> u64 {
+        let given_up = self.needs_secrets.then(|| client.vault().remembers_since());
+        let all = (self.anew_since)(charter).into_iter().chain(given_up);
+        micros(all.fold(origin::loaded_before(charter), Ord::max))
     }
 }
 

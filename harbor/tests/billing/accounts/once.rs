@@ -164,7 +164,8 @@ fn a_denial_that_is_passed_on_holds_in_any_case_of_a_modifier_and_among_claims()
         "m1 has been billed for it",
     );
     claim["identifier"][0]["value"] = "G".into();
-    assert!(is_held(&desk, &desk.bill("fhir", to_second_insurer(claim))));
+    assert!(desk.submit("fhir", to_second_insurer(claim)).is_empty());
+    desk.refuses("fhir submit in --directory directory --as m7", "m1 has been billed for it");
 }
 
 #[test]

@@ -99,6 +99,12 @@ async fn an_old_file_undoes_no_correction_once_the_notes_of_its_arrival_are_give
     replace_keys(&desk, [6, 7]).await;
     super::recover(&desk, "m7", "m0");
     desk.said("keys give-up --first-key --as m7");
+    // Its record of its care was under that key.
+    desk.refuses(
+        &format!("claim void {claim} --as m7"),
+        "must first run `ledgerline claim upgrade`",
+    );
+    desk.said("claim upgrade --as m7");
     assert_eq!(desk.submit("x12", &older)[0]["result"], "rejected");
     assert_eq!(desk.latest(&claim)["billed_cents"], 700);
     let later = older.replace("*20270106*0930*CH", "*20270107*0930*CH");

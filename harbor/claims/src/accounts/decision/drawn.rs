@@ -67,8 +67,7 @@ impl Ledger {
     fn entry_of(&self, at: usize) -> Entry {
         let Bill { payer, member, place, names, codes, modifier, follows, replaces, .. } =
             &self.bills[at];
-        let empty = Entry { chain: Vec::new(), lines: vec![Vec::new()] };
-        let mut entry = follows.map_or(empty, |it| self.entries[it].clone());
+        let mut entry = follows.map_or(Entry::new(1), |it| self.entries[it].clone());
         if let Some((earlier, service)) = follows.zip(entry.lines[0].last_mut()) {
             service.is_denied = self.bills[earlier].stage == Stage::Denied;
         }
