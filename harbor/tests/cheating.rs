@@ -173,8 +173,8 @@ async fn check_contracts(plan: &Plan) -> usize {
         let submitted = save(hospital, submit(&claim)).await.unwrap();
         let adjudicated = save(insurer, adjudicate(&claim)).await.unwrap();
         for commit in [submitted.expect_commit(), adjudicated.expect_commit()] {
-            // A bill's entry on its account's list has a shard of its own.
-            let is_a_note = |key: &ledgerline_client::Key| key.as_str().starts_with("request/");
+            // A bill's entry in its account's record has a shard of its own.
+            let is_a_note = |key: &ledgerline_client::Key| key.as_str().starts_with("billed/");
             let parts = commit.submission.parts.iter();
             let others = parts.filter(|it| !it.1.items.iter().all(|it| is_a_note(&it.key)));
             most_shards = most_shards.max(others.count());

@@ -91,7 +91,7 @@ async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
     let Exchange { insurer, other_insurer, hospital, .. } = &exchange;
 
     let submitted = save(hospital, submit(&claim)).await.unwrap();
-    assert_touches(&submitted, "contract coverage", "claim request status");
+    assert_touches(&submitted, "contract coverage", "billed claim status");
     assert_eq!(submitted.value, 10_000);
     assert_eq!(stage(&exchange, &claim).await, Some(Stage::Submitted));
 

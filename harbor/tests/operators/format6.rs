@@ -165,9 +165,19 @@ impl Consortium {
         eventually("a write is saved", || self.run(put).status.success());
     }
 
+    /// Adopts Harbor's present tables, without which a hospital cannot bill.
     fn upgrade_claims(&self) {
+        let upgrade = "ledgerline claim upgrade --as m2";
+        assert_fails_with(&self.run(upgrade), "must be amended");
+        fs::write(self.path("outline.toml"), outline_of(self)).unwrap();
+        self.says("charter propose outline.toml --charter charter.toml --in 15s --out next.toml");
+        let fingerprint = Proposal::from_toml(&self.read("next.toml")).unwrap().terms.digest();
+        let sign =
+            format!("charter sign next.toml --charter charter.toml --fingerprint {fingerprint}");
+        (0..4).for_each(|it| drop(self.says(&format!("{sign} --key keys/m{it}.key"))));
+        self.says("charter submit next.toml --charter charter.toml --key keys/m0.key");
+        eventually("the change is in force", || self.run(upgrade).status.success());
         self.says("claim upgrade --as m0");
-        self.says("claim upgrade --as m2");
     }
 
     /// Each is what the old build printed last.
@@ -317,6 +327,7 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
     consortium.start(&drained);
     consortium.wait_until_serving([5, 5]);
     consortium.raise();
+    assert_fails_with(&consortium.run("ledgerline keys rotate"), "must first be amended");
     consortium.upgrade_claims();
     let claim = |id: u32| format!("claim/r0/ada/m2/m0/{id}");
     let is_clear = |id| consortium.says(&format!("get {}", claim(id))).contains("knee");
@@ -326,18 +337,7 @@ fn its_own_outline_turns_encryption_on_and_claims_in_the_clear_are_still_settled
     ));
     consortium
         .says(&format!("claim correct {} 3 --line 99213:76=100 --document knee --as m2", claim(5)));
-    assert_fails_with(&consortium.run("ledgerline keys rotate"), "must first be amended");
-
-    fs::write(consortium.path("outline.toml"), outline_of(&consortium)).unwrap();
-    consortium.says("charter propose outline.toml --charter charter.toml --in 15s --out next.toml");
-    let fingerprint = Proposal::from_toml(&consortium.read("next.toml")).unwrap().terms.digest();
-    let sign = format!("charter sign next.toml --charter charter.toml --fingerprint {fingerprint}");
-    (0..4).for_each(|it| drop(consortium.says(&format!("{sign} --key keys/m{it}.key"))));
-    consortium.says("charter submit next.toml --charter charter.toml --key keys/m0.key");
-    eventually("the change is in force", || {
-        consortium.run("ledgerline keys rotate").status.success()
-    });
-    consortium.upgrade_claims();
+    consortium.says("keys rotate");
 
     consortium
         .says(&format!("claim correct {} 4 --line 99213:77=100 --document knee --as m2", claim(2)));
