@@ -35,7 +35,7 @@ only earlier claim, whatever its figures, hides double payments. `decision/drawn
 | Digests of codes and days in the clear, where there are no pseudonyms | Encryption under a key that is derived from the record's name | Codes and days are few enough to guess |
 | One line a claim | A path for each line, through the lines that it draws on. It inherits their codes and days | Two secondaries may draw on two lines of one primary, or split one line's days between them |
 | Every line live | A line that has nothing left to pay is not | A secondary lists the primary's denied lines too, which would have stopped their lawful rebill |
-| No repeats or sums | Beside a denial, a line with the modifier 76, 77 or 91 is further care, and so is a small sum under a revenue code | 0.4.0 allowed both |
+| No repeats, sums or parts | Beside a denial, these are further care: a line with the modifier 76, 77 or 91, a small sum under a revenue code, and the other of a visit's two parts. If the denied line is the repeat or the smaller sum, that is a doubt | They are lawful, and would have been refused |
 | A refusal for any omitted claim | A doubt, if the modifiers or charges differ | Siblings may share an account, and a refusal cannot be overruled |
 | A note for every correction and secondary | One only for a claim that came in a file | Any other is noted when it stops being live |
 | A scan of the plan's claims in the transaction, for a claim that rests on a denial | A scan of their statuses, with the claims read aside | Claims never change, and their documents would have passed a transaction's limit |

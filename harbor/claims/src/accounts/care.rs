@@ -3,6 +3,7 @@
 //! Insurers share no identity of a patient, and each may have its own code for a service. So a version has sets of
 //! names and of codes, and one member in common is enough.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::SystemTime;
 
@@ -12,6 +13,7 @@ use ledgerline_x12::Room;
 use super::overlap::{ALWAYS, Days, meet, span};
 use crate::documents::fhir;
 use crate::documents::shown::Shown;
+use crate::documents::x12::Sender;
 use crate::store::notes::Name;
 use crate::{Cents, Claim, ClaimId, Dated, Day, Line};
 
@@ -88,6 +90,8 @@ pub(crate) struct Service {
     pub billed: Cents,
     pub is_a_sum: bool,
     pub is_a_room: bool,
+    /// Whether it is the hospital's part or its physicians', if it is one of [two](has_two_parts).
+    pub is_institutional: Option<bool>,
     /// Whether a ruling could give anything for it.
     pub is_payable: bool,
     /// Only a line that another follows is known to be. Such a ruling is final, so an entry cannot go stale.
@@ -119,6 +123,26 @@ impl Service {
     }
 }
 
+/// Whether a claim is the hospital's own bill or its physicians', if its document says.
+pub(crate) fn is_institutional(claim: &Claim) -> Option<bool> {
+    match Sender::of([claim]) {
+        Some(sender) => Some(sender.is_institutional),
+        None => fhir::is_institutional(&claim.document),
+    }
+}
+
+/// Whether each of those bills its own part under the code of the line `at` this place, as of a visit or an operation.
+///
+/// A physician's part of an image or a test (CPT's 70000 to 89999) has the modifier 26, and a drug has no such part. A name
+/// of the contract's own may stand for either.
+pub(crate) fn has_two_parts(claim: &Claim, shown: &Shown, at: usize) -> bool {
+    let is_standard =
+        |it: &&String| it.len() == 5 && it.bytes().skip(1).take(3).all(|it| it.is_ascii_digit());
+    let codes = shown.codes[at].iter().chain([&claim.lines[at].procedure]);
+    let mut standard = codes.filter(is_standard).peekable();
+    standard.peek().is_some() && standard.all(|it| !it.starts_with(['7', '8', 'J', 'j']))
+}
+
 /// The lines of the first version in a `lineage`, which is newest first.
 ///
 /// One that has no day has those of the last version that has any, or else the day of the first submission.
@@ -133,6 +157,7 @@ pub(crate) fn services(lineage: &[Dated<Claim>]) -> Vec<Service> {
         lineage.iter().find_map(period).unwrap_or((billed, billed))
     };
     let undated = shown.days.contains(&None).then(undated);
+    let kind = LazyCell::new(|| is_institutional(claim));
     let service = |(at, line): (usize, &Line)| Service {
         at: at as u16,
         codes: shown.codes[at].iter().chain([&line.procedure]).map(|it| digest(it)).collect(),
@@ -141,6 +166,7 @@ pub(crate) fn services(lineage: &[Dated<Claim>]) -> Vec<Service> {
         billed: line.billed,
         is_a_sum: shown.sums[at],
         is_a_room: shown.rooms[at].or(Room::named(&line.procedure)).is_some(),
+        is_institutional: has_two_parts(claim, &shown, at).then(|| *kind).flatten(),
         is_payable: line.billed > shown.not_covered[at]
             && claim.left.as_ref().is_none_or(|left| left[at] > 0),
         is_denied: false,
@@ -173,10 +199,12 @@ impl Entry {
         self.lines.iter().filter_map(|path| path.last())
     }
 
-    /// Of two for one version. The upgrade may have found what that follows, or have found it erased.
+    /// Of two with one key. The upgrade may have found what that follows, or have found it erased.
     pub fn knows_more_than(&self, other: &Entry) -> bool {
         let size = |it: &Entry| (it.chain.len(), it.own().names.len());
-        size(self) > size(other)
+        // A claim that was lost with its shard may have been billed anew, for other care.
+        self.services().map(|it| it.billed).eq(other.services().map(|it| it.billed))
+            && size(self) > size(other)
     }
 
     pub fn has(&self, key: Tag) -> bool {

@@ -60,7 +60,10 @@ pub(crate) async fn admit(
         Some(Verdict::PlaceTaken(payer)) => return Err(Error::PlaceTaken(payer)),
         Some(Verdict::Omits(payer)) => return Err(Error::Refused(unnamed(&payer))),
         Some(Verdict::DenialOvertaken(payer)) => {
-            return unfounded(payer, "has denied a service that another claim still bills");
+            return unfounded(
+                payer,
+                "has denied a service that another claim still bills: void that one, or give a true repeat the modifier 76 or 91",
+            );
         }
         Some(Verdict::DenialPassedOn { claim, to }) => {
             return Err(Error::DenialPassedOn { claim, to });

@@ -145,7 +145,7 @@ fn rivalry([a, b]: [Step; 2], [new, other]: [Step; 2], draw_on_one_line: bool) -
     let is_sure =
         [a, new].iter().any(|it| [b.party.member, other.party.member].contains(&it.party.member))
             && alike
-            && !(is_denied && a.service.is_a_repeat() != b.service.is_a_repeat());
+            && !(is_denied && may_add_up([a.service, b.service]));
     match is_sure {
         true if b.service.is_denied => {
             Verdict::DenialPassedOn { claim: b.party.number, to: other.party.payer.clone() }
@@ -162,7 +162,13 @@ fn rivalry([a, b]: [Step; 2], [new, other]: [Step; 2], draw_on_one_line: bool) -
 fn are_alike([one, other]: [&Service; 2]) -> bool {
     (one.modifiers.is_subset(&other.modifiers) || other.modifiers.is_subset(&one.modifiers))
         && one.is_a_reading() == other.is_a_reading()
+        && one.is_institutional.zip(other.is_institutional).is_none_or(|(a, b)| a == b)
         && coincide(one.days, other.days)
+}
+
+/// Whether one may be a true repeat of the other, or a late charge on top of it.
+fn may_add_up([one, other]: [&Service; 2]) -> bool {
+    one.is_a_repeat() != other.is_a_repeat() || (one.is_a_sum && one.billed != other.billed)
 }
 
 /// Whether a `live` line is more care beside a `denied` one: it is marked as a repeat, or is a sum under a revenue code

@@ -124,7 +124,7 @@ impl Sheet {
 /// The bytes of a record once it has an `entry`, unless it has that already.
 fn with(mut all: Vec<Entry>, entry: &Entry) -> Result<Option<Vec<u8>>, Error> {
     let is_its = |it: &Entry| it.own().key == entry.own().key;
-    if all.iter().any(|it| is_its(it) && !entry.knows_more_than(it)) {
+    if all.iter().any(|it| it == entry || (is_its(it) && it.knows_more_than(entry))) {
         return Ok(None);
     }
     all.retain(|it| !is_its(it));
@@ -134,7 +134,7 @@ fn with(mut all: Vec<Entry>, entry: &Entry) -> Result<Option<Vec<u8>>, Error> {
     (bytes.len() <= SHEET_BYTES).then_some(Some(bytes)).ok_or_else(|| Error::Refused(why.into()))
 }
 
-/// The entries on any of these `sheets`. Each version has one, and those of a sheet are newest first.
+/// The entries on any of these `sheets`. Those of a sheet are newest first.
 pub(crate) async fn read(transaction: &Transaction, sheets: &[Sheet]) -> Result<Vec<Entry>, Error> {
     if !are_kept(transaction.client()) {
         return Ok(Vec::new());
@@ -143,14 +143,20 @@ pub(crate) async fn read(transaction: &Transaction, sheets: &[Sheet]) -> Result<
     Ok(distinct(all.into_iter().flat_map(|it| it.into_iter().rev())))
 }
 
-/// Of two for one version, it keeps the one that knows more.
+/// Leaves out each that is there twice, or that another knows more than.
 pub(super) fn distinct(entries: impl Iterator<Item = Entry>) -> Vec<Entry> {
-    let (mut all, mut places) = (Vec::<Entry>::new(), BTreeMap::new());
+    let (mut all, mut places) = (Vec::<Entry>::new(), BTreeMap::<Tag, Vec<usize>>::new());
     for entry in entries {
-        match *places.entry(entry.own().key).or_insert(all.len()) {
-            place if place == all.len() => all.push(entry),
-            place if entry.knows_more_than(&all[place]) => all[place] = entry,
-            _ => {}
+        let places = places.entry(entry.own().key).or_default();
+        if places.iter().any(|at| all[*at] == entry || all[*at].knows_more_than(&entry)) {
+            continue;
+        }
+        match places.iter().find(|at| entry.knows_more_than(&all[**at])) {
+            Some(at) => all[*at] = entry,
+            None => {
+                places.push(all.len());
+                all.push(entry);
+            }
         }
     }
     all

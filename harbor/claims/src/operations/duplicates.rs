@@ -15,10 +15,9 @@ use ledgerline_x12::{Room, share_a_night};
 use sha2::{Digest, Sha256};
 
 use crate::accounts::account::months;
+use crate::accounts::care::{has_two_parts, is_institutional};
 use crate::accounts::overlap::{Days, coincide, each_day, meet};
-use crate::documents::fhir;
 use crate::documents::shown::Shown;
-use crate::documents::x12::Sender;
 use crate::model::days::DAY;
 use crate::store::origin::{self, ruled_anew_since};
 use crate::store::pass::{Pass, Visit, rulings_checked_since};
@@ -174,26 +173,6 @@ fn approved<'a>(claim: &'a Claim, ruled: &'a [LineRuling]) -> impl Iterator<Item
     lines.filter(|(_, (line, it))| line.billed > 0 && it.denial.is_none()).map(|(at, _)| at)
 }
 
-/// Whether one is the hospital's bill and the other its physicians'.
-fn are_of_two_kinds(claims: [&Claim; 2]) -> bool {
-    let is_institutional = |it: &Claim| match Sender::of([it]) {
-        Some(sender) => Some(sender.is_institutional),
-        None => fhir::is_institutional(&it.document),
-    };
-    let [one, other] = claims.map(is_institutional);
-    one.zip(other).is_some_and(|(one, other)| one != other)
-}
-
-/// Whether a hospital and its physicians each bill their own part of a line that has these `codes`, as of a visit or an
-/// operation. A physician's part of an image or a test (CPT's 70000 to 89999) has the modifier 26, and a drug has no such
-/// part. A name of the contract's own may stand for either.
-fn has_two_parts<'a>(codes: impl Iterator<Item = &'a String>) -> bool {
-    let is_standard =
-        |it: &&String| it.len() == 5 && it.bytes().skip(1).take(3).all(|it| it.is_ascii_digit());
-    let mut standard = codes.filter(is_standard).peekable();
-    standard.peek().is_some() && standard.all(|it| !it.starts_with(['7', '8', 'J', 'j']))
-}
-
 /// Whether every approval has its keys. That takes the upgrade, if any were made by an earlier release.
 async fn are_all_keyed(transaction: &Transaction) -> Result<bool, Error> {
     let client = transaction.client();
@@ -260,11 +239,11 @@ impl Duplicates {
                 gone.extend((its_id.patient == id.patient).then_some(its_id.id));
                 continue;
             };
-            let are_parts = are_of_two_kinds([claim, &other.claim]);
+            let kinds = is_institutional(claim).zip(is_institutional(&other.claim));
+            let are_parts = kinds.is_some_and(|(own, its)| own != its);
             let number = its_id.clone().revealed(transaction.vault()).await?.id;
             let is_repeated = |(at, own): &mut (usize, Service)| {
-                let codes = shown.codes[*at].iter().chain([&claim.lines[*at].procedure]);
-                !(are_parts && has_two_parts(codes))
+                !(are_parts && has_two_parts(claim, shown, *at))
                     && approved(&other.claim, &response.lines).any(|at| other.bills(at, own))
             };
             found.doubts.extend(own.extract_if(.., is_repeated).map(|(at, _)| {

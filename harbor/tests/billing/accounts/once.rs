@@ -4,6 +4,7 @@ use ledgerline_client::{Options, Transaction};
 use ledgerline_harbor::{Line, Submit, x12};
 
 use super::*;
+use crate::billing::reloading::load;
 use crate::common::PATIENCE;
 use crate::common::changes::amend;
 use crate::exchange::save;
@@ -166,6 +167,35 @@ fn a_denial_that_is_passed_on_holds_in_any_case_of_a_modifier_and_among_claims()
     claim["identifier"][0]["value"] = "G".into();
     assert!(desk.submit("fhir", to_second_insurer(claim)).is_empty());
     desk.refuses("fhir submit in --directory directory --as m7", "m1 has been billed for it");
+}
+
+#[test]
+fn a_secondary_follows_the_physicians_denied_part_of_a_visit_beside_the_hospitals() {
+    let desk = with_second_insurer();
+    desk.said("claim contract m7 99213=150 --from 2026-01-01 --as m1");
+    desk.said("claim accept m1 --as m7");
+    paid(&desk, &stay(1, "A", "1", [2, 2], &[service("99213", 1850, 2)]));
+    let visit = scan("B", 1, "", 1850).replace("73721", "99213").replace("20270104", "20260302");
+    let denied = desk.bill("x12", file("B2", &[&visit]));
+    desk.said(&format!("claim deny {denied} PR-96"));
+    let secondary = bill(&second(1), "B", &format!(" --left 1850 --after {denied}"));
+    desk.said(&secondary.replace("73721", "99213").replace("2027-01-04", "2026-03-02"));
+    pay(&desk, &second(1));
+}
+
+#[test]
+fn a_claim_that_was_lost_with_its_shard_is_entered_anew_and_holds_up_no_other() {
+    let old = with_second_insurer();
+    old.said(&bill(&first(1), "A", "").replace("01-04", "01-03"));
+    old.said(&bill(&first(2), "A", "").replace("01-04", "01-02"));
+    let records = exported(&old, &["billed"], "status/");
+    let desk = load(add_second_insurer(old.founded_again()), "records", &records);
+    desk.said(&bill(&first(1), "A", ""));
+    desk.said(&bill(&second(1), "A", ""));
+    assert!(is_held(&desk, &second(1)));
+    desk.said("claim enrol r0 W1001 --as m1");
+    desk.said(&bill("claim/r0/W1001/m7/m1/2", "A", "").replace("01-04", "01-02"));
+    pay(&desk, "claim/r0/W1001/m7/m1/2");
 }
 
 #[test]

@@ -89,6 +89,7 @@ impl Ledger {
             billed: 100,
             is_a_sum: false,
             is_a_room: false,
+            is_institutional: None,
             is_payable: true,
             is_denied: false,
         };
