@@ -9,6 +9,7 @@ mod fields;
 mod idle;
 mod index;
 mod layout;
+mod literals;
 mod mistake;
 mod parse;
 mod segments;

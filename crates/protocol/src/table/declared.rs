@@ -70,6 +70,23 @@ impl Declared {
         conditions.chain(segments).chain(self.transfer.iter().map(|it| &it.amount))
     }
 
+    /// Each condition and amount that `terms` spell out: the keys of its clause, its text, and what that compiled to.
+    pub fn as_written<'a>(
+        &'a self,
+        terms: &'a TableTerms,
+    ) -> impl Iterator<Item = (Vec<&'a str>, &'a str, &'a Expression)> {
+        let rules = terms.rules.iter().zip(&self.rules[terms.changes.len()..]);
+        let deletion = terms.delete.iter().zip(&self.deletion);
+        let transfer = terms.transfer.iter().zip(&self.transfer);
+        rules
+            .map(|((name, text), it)| (vec!["rules", name], text.as_str(), &it.condition))
+            .chain(deletion.map(|(text, it)| (vec!["delete"], text.as_str(), &it.condition)))
+            .chain(
+                transfer
+                    .map(|(terms, it)| (vec!["transfer", "amount"], &*terms.amount, &it.amount)),
+            )
+    }
+
     pub fn compile(
         terms: &TableTerms,
         table: &Table,

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::body::digests_of;
 use super::fields::{self, Fields, Texts};
 use super::{Segments, Steps};
-use crate::{Charter, Digest, Key, MemberTerms, Timestamp, Violation, Write, limits};
+use crate::{Charter, Digest, Key, Level, MemberTerms, Timestamp, Violation, Write, limits};
 
 /// For so few codes it is cheaper to search a list of prices for each than to sort it.
 const FEW_CODES: usize = 8;
@@ -45,7 +45,8 @@ pub(crate) enum Expression {
     /// Reads a word as a number.
     AsNumber(Box<Expression>),
     Binary(Operator, Box<[Expression; 2]>),
-    /// Each entry of a list in turn. An optional list that is absent is unknown in every place.
+    /// Each entry of a list in turn. A list that is missing is unknown in every place. Below level 4 it has no places,
+    /// unless it is optional.
     Entries {
         list: Box<Expression>,
         optional: bool,
@@ -57,21 +58,25 @@ pub(crate) enum Expression {
 impl Expression {
     /// Whether it, or any part of it, passes a test.
     pub fn any(&self, test: &impl Fn(&Expression) -> bool) -> bool {
+        self.find(&|part| test(part).then_some(())).is_some()
+    }
+
+    /// The first thing that a search finds in it, or in any part of it.
+    pub fn find<T>(&self, search: &impl Fn(&Expression) -> Option<T>) -> Option<T> {
         use Expression::*;
-        test(self)
-            || match self {
-                Number(_) | Word(_) | Segment(_) | Author | Own(_) | Field(..) | Exists(_) => false,
-                Now | KeepsBody => false,
-                IsMember(inner, _)
-                | IsRunningOff(inner)
-                | Not(inner)
-                | AsNumber(inner)
-                | Has(inner)
-                | Entries { list: inner, .. }
-                | Sum(inner)
-                | Each(inner) => inner.any(test),
-                Binary(_, operands) => operands.iter().any(|it| it.any(test)),
-            }
+        search(self).or_else(|| match self {
+            Number(_) | Word(_) | Segment(_) | Author | Own(_) | Field(..) | Exists(_) => None,
+            Now | KeepsBody => None,
+            IsMember(inner, _)
+            | IsRunningOff(inner)
+            | Not(inner)
+            | AsNumber(inner)
+            | Has(inner)
+            | Entries { list: inner, .. }
+            | Sum(inner)
+            | Each(inner) => inner.find(search),
+            Binary(_, operands) => operands.iter().find_map(|it| it.find(search)),
+        })
     }
 
     pub fn is_now(&self) -> bool {
@@ -364,7 +369,11 @@ impl<'a> Subject<'a> {
         let mut columns = Columns::default();
         let Column { varies, .. } = self.column(expression, &mut columns);
         let all = columns.0.iter().copied().reduce(|a, b| operator.apply(a, b, self.steps));
-        all.filter(|_| varies).unwrap_or(Term::Unknown)
+        // If all its lists are missing, only a result that is the same for any number of places is known.
+        let is_certain = |it: &Term| {
+            self.charter.level() >= Level::FOURTH && matches!(it, Term::Number(0) | Term::Truth(_))
+        };
+        all.filter(|it| varies || is_certain(it)).unwrap_or(Term::Unknown)
     }
 
     /// Evaluates all places of the lists at once, so that each field is found and split only once.
@@ -375,7 +384,9 @@ impl<'a> Subject<'a> {
                     let entries = fields::pieces(list, b',').take_while(|it| self.steps.pass(it));
                     columns.push(true, entries.map(Term::Text))
                 }
-                _ if *optional => columns.push(false, [Term::Unknown]),
+                _ if *optional || self.charter.level() >= Level::FOURTH => {
+                    columns.push(false, [Term::Unknown])
+                }
                 _ => columns.push(true, []),
             },
             Expression::IsMember(inner, _)

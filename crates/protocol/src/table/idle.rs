@@ -6,12 +6,13 @@ use std::collections::HashSet;
 
 use super::expression::{Expression, Source};
 use super::fields::FieldType::{List, OneOf};
+use super::literals::misread_literals;
 use super::mistake::at;
 use super::{Grant, Kind, Mistake, Table, TableTerms};
 use crate::{Charter, CharterError, MemberTerms, Party, Terms, limits};
 
 /// A table's pattern, the clause's own text, and why it has no effect.
-type Idle<'a> = (&'a str, String, Mistake);
+pub(super) type Idle<'a> = (&'a str, String, Mistake);
 
 impl Terms {
     /// Checks that these terms have no clause without effect or with two meanings, and no name that is too long for its
@@ -21,9 +22,11 @@ impl Terms {
         let mut excused = earlier.map(idle_clauses).unwrap_or_default();
         excused.extend(earlier.into_iter().flat_map(multiplied_limits));
         excused.extend(earlier.into_iter().flat_map(|it| ambiguous_limits(it, None)));
+        excused.extend(earlier.into_iter().flat_map(misread_literals));
         let mut found = idle_clauses(&charter);
         if !self.loading {
             found.extend(multiplied_limits(&charter));
+            found.extend(misread_literals(&charter));
             found.splice(..0, ambiguous_limits(&charter, earlier));
         }
         found.extend(earlier.into_iter().flat_map(|it| unreachable_choices(&charter, it)));

@@ -172,7 +172,7 @@ impl Names<'_> {
     }
 }
 
-fn tokens(text: &str) -> Result<Vec<&str>, String> {
+pub(super) fn tokens(text: &str) -> Result<Vec<&str>, String> {
     let (mut tokens, mut rest) = (Vec::new(), text.trim_start());
     while let Some(first) = rest.chars().next() {
         let through = |last| rest[1..].find(last).map(|end| end + 2);

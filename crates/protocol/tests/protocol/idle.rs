@@ -1,6 +1,6 @@
 //! Clauses that can have no effect.
 
-use ledgerline_protocol::{Charter, CharterError, Epoch, MemberTerms, TableTerms, Terms};
+use ledgerline_protocol::{Charter, CharterError, Epoch, Level, MemberTerms, TableTerms, Terms};
 use ledgerline_samples::terms;
 
 fn terms_with(kind: &str, clauses: &str) -> Terms {
@@ -90,7 +90,7 @@ fn credit_is_refused_where_an_owner_can_have_several_keys_unless_the_table_had_i
     let [none, stored] = [none, some.clone()].map(|terms| Charter::new(terms).unwrap());
     assert!(is_refused(&some, Some(&none)));
     assert_eq!(more.require_effect(Some(&stored)), Ok(()));
-    let level = ledgerline_protocol::Level::SECOND;
+    let level = Level::SECOND;
     assert_eq!(Terms { loading: true, level, ..some }.require_effect(None), Ok(()));
 }
 
@@ -166,4 +166,54 @@ fn a_member_that_was_expelled_from_the_founding_on_comes_back_only_with_a_new_ke
     assert_eq!(next.require_effect(Some(&charter)), Err(CharterError::ExpelledKey("out".into())));
     next.members[6].key = key("new");
     assert_eq!(next.require_effect(Some(&charter)), Ok(()));
+}
+
+fn with_rule(rule: &str) -> Terms {
+    let fields = "fields = { n = 'number', w = 'word' }";
+    Terms {
+        level: Level::THIRD,
+        ..terms_with("record", &format!("{fields}; rules.r = \"{rule}\""))
+    }
+}
+
+#[test]
+fn a_date_or_a_name_that_would_be_misread_is_refused_only_where_it_is_new() {
+    for (rule, why) in [
+        ("now >= 2028-11-15", "`2028-11-15` would be read as arithmetic"),
+        ("n < 2028 - 1 - 5", "not as a date"),
+        ("now - 2028/11/15 > n", "not as a date"),
+        ("now - 15-11-2028 > n", "not as a date"),
+        ("n <= 11/15/2028", "not as a date"),
+        ("max(n, 11/15/28) > 5", "not as a date"),
+        ("now >= 20281115", "no likely time"),
+        ("2028-11 < now", "no likely time"),
+        ("now < 1857859200000", "no likely time"),
+        ("author != 'M1'", "no member is called 'M1'"),
+        ("if n > 5 then 'insurer' = author", "no member is called 'insurer'"),
+        ("not 'm9' is running off", "no member is called 'm9'"),
+    ] {
+        let terms = with_rule(rule);
+        let said = terms.require_effect(None).expect_err(rule).to_string();
+        assert!(said.contains(why) && said.contains("in rules, \"r\""), "{said}");
+
+        let stored = Charter::from_toml(&Charter::new(terms).unwrap().to_toml()).unwrap();
+        let mut next = stored.successor(Epoch(7));
+        assert_eq!(next.require_effect(Some(&stored)), Ok(()));
+        next.tables[0].rules.insert("another".into(), rule.into());
+        assert!(next.require_effect(Some(&stored)).is_err(), "{rule}");
+    }
+    let deletion = terms_with("record", "fields.n = 'number'; delete = 'old.n < 2028-11-15'");
+    assert!(deletion.require_effect(None).is_err_and(|it| it.to_string().contains("a date")));
+}
+
+#[test]
+fn plain_arithmetic_and_true_names_are_not_taken_for_those() {
+    for rule in [
+        "now >= 1857859200 and now > 0 and now < 1857859200 + 30 * 86400",
+        "now / 60 / 60 / 24 > n and n / 10 / 10 / 10 > 2000 / 12 - 1",
+        "n <= 20281115 and w != '2028-11-15' and {a} != 'M1'",
+        "author != 'm1' and 'm0' is member",
+    ] {
+        assert_eq!(with_rule(rule).require_effect(None), Ok(()), "{rule}");
+    }
 }

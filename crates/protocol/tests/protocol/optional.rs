@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::{
-    Charter, Draft, Entry, Epoch, Item, Key, MemberId, Stamp, TableTerms, Terms, Value, Violation,
-    Write, decode, encode,
+    Charter, Draft, Entry, Epoch, Item, Key, Level, MemberId, Stamp, TableTerms, Terms, Value,
+    Violation, Write, decode, encode,
 };
 use ledgerline_samples::{TS, next_terms, terms};
 
@@ -89,6 +89,32 @@ fn a_write_may_omit_an_optional_field_and_rules_can_tell() {
     ] {
         let expected = expected.map_err(String::from);
         assert_eq!(verdict(terms_of(TABLES), key, value), expected, "{key} {value}");
+    }
+}
+
+#[test]
+fn from_level_4_a_missing_records_list_is_unknown_in_every_place() {
+    // Whether the rule lets `charges=10,20` be written where there is no record, and over `charges=10,20`.
+    for (rule, as_first, as_next) in [
+        ("each(charges >= (old.charges otherwise 0))", true, true),
+        ("each(charges > (old.charges otherwise 0))", true, false),
+        ("each(charges > (old.charges otherwise 10))", false, false),
+        ("each(if exists old then charges >= old.charges)", true, true),
+        ("each(if exists old then old.charges > 10)", true, false),
+        ("sum(charges - (old.charges otherwise 0)) = 30", true, false),
+        ("sum(charges) - sum(old.charges otherwise 0) = 30", true, false),
+        ("sum(old.charges otherwise 1) > 0", false, true),
+        ("each(charges >= old.charges)", false, true),
+        ("not each(charges < old.charges)", false, true),
+        ("sum(old.charges) >= 0", false, true),
+    ] {
+        let tables = TABLES.replace("if exists old.left then exists left", rule);
+        let allows = |level, key| {
+            verdict(Terms { level, ..terms_of(&tables) }, key, "charges=10,20").is_ok()
+        };
+        let verdicts = |level| [allows(level, "bill/m1/3"), allows(level, "bill/m1/1")];
+        assert_eq!(verdicts(Level::FOURTH), [as_first, as_next], "{rule}");
+        assert_eq!(verdicts(Level::THIRD), [false, as_next], "{rule}");
     }
 }
 
