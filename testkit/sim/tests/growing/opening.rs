@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Check, Digest, Draft, Epoch, Header, MemberId, Party, Phase, Refusal, Reply, Request, Seal,
-    SealedIds, ShardId, Signer, Statement, Timing, Version, Write,
+    Check, Digest, Draft, Epoch, Header, Level, MemberId, Party, Phase, Refusal, Reply, Request,
+    Seal, SealedIds, ShardId, Signer, Statement, Timing, Version, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, client, later_key, ms, raw, replica};
@@ -148,4 +148,45 @@ fn a_replica_that_has_lost_the_link_replays_a_log_which_names_the_new_shard() {
     world.lose_links(victim);
     world.settle();
     assert_eq!(world.health(victim).charter, 2);
+}
+
+/// The region has sealed for a while with no write. Then it restarts, and the older shard stays down.
+fn an_unused_region_saves_after_a_power_cut(level: Level) -> bool {
+    let mut world = World::new(Setup { level, ..Setup::default() });
+    let begins = change(&mut world, ms(0), World::open_in);
+    run_to(&mut world, begins + ms(8_000));
+    ShardId(0).replicas().chain(NEW.replicas()).for_each(|it| world.crash(it));
+    NEW.replicas().for_each(|it| world.start(it));
+    world.run_for(ms(8_000));
+    let first = world.put(AUTHOR, "rec/r1/g/k", "first");
+    matches!(world.commit(&first), Done::Committed { .. })
+}
+
+#[test]
+fn an_unused_region_needs_no_older_shard_after_a_restart() {
+    assert!(an_unused_region_saves_after_a_power_cut(Level::FOURTH));
+}
+
+#[test]
+#[should_panic(expected = "bug 1054:")]
+fn nor_does_it_at_level_3() {
+    assert!(an_unused_region_saves_after_a_power_cut(Level::THIRD), "bug 1054: it waits anew");
+}
+
+#[test]
+fn a_region_that_is_born_in_an_outage_seals_and_saves_only_after_an_older_shard() {
+    let mut world = World::new(Setup { level: Level::FOURTH, ..Setup::default() });
+    let begins = change(&mut world, ms(0), World::open_in);
+    run_to(&mut world, begins);
+    ShardId(0).replicas().for_each(|it| world.crash(it));
+    world.run_for(ms(8_000));
+    assert!(NEW.replicas().all(|it| world.phase(it) == Some(Phase::Serving)));
+    assert!(world.seal(NEW, world.charter().first_epoch(NEW)).is_none());
+    let early = world.put(AUTHOR, "rec/r1/g/k", "early");
+    assert!(!matches!(world.commit(&early), Done::Committed { .. }));
+
+    ShardId(0).replicas().for_each(|it| world.start(it));
+    world.run_for(ms(8_000));
+    write(&mut world, "rec/r1/g/k", "first");
+    world.settle();
 }
