@@ -195,6 +195,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [Any table in SQL](any-table-in-sql.md)
 - [FHIR Claims on Harbor's records, and over HTTP](fhir.md). *Gone:* a claim for each item, for [one with lines](a-claims-life.md)
 - [What an operator can get wrong, and what a leaked key can do](what-an-operator-can-get-wrong.md). *Gone:* restoring a peer's backup ([bug 1](bugs/01-lent-backup.md))
+- [Bounding a backdated write, without trusting one clock](backdating.md)
 - [Naming the cause: clocks, seals and expired history](naming-the-cause.md)
 - [One request for each idempotency key](one-request-for-a-key.md)
 - [Secondary claims: the cap as a record](secondary-claims.md)

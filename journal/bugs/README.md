@@ -26,6 +26,7 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 | A small disk can fill with the seals of empty epochs, as after days switched off. | [152](152-empty-seals.md), [370](370-seals-spend-the-reserve.md) |
 | If another program fills a disk until the log has no room, that replica answers nothing until there is room. | [439](439-exit-on-a-filled-disk.md) |
 | If three or four clocks are ahead for long, or during another fault, their shard stops until real time catches up. | [155](155-many-early-clocks.md) |
+| Below level 4, a region that has had no write takes none after a restart, until an older shard answers. | [1054](1054-unused-region-waits-anew.md) |
 | Two lost disks stop a shard if a replacement was forced while another replica was far behind. | [159](159-two-honest-disks.md) |
 | One shard's outage can stop the others' seals, slow their restarts, and during a charter change stop their writes. | [161](161-outage-spreads.md), [329](329-slow-start-behind-held-up-seals.md) |
 
@@ -673,3 +674,8 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [896. A file's new Claims were saved before its own earlier cancellations](896-file-rebills-before-its-voids.md)
 - [897. No interim bill could be saved once a patient's claims had passed 32 MiB](897-history-blocks-interim-bills.md)
 - [898. Each interim bill read every claim that its patient had ever had](898-interim-bills-take-quadratic-time.md)
+- [1050. A date in a rule was read as a subtraction](1050-date-in-a-rule.md)
+- [1051. A missing record's list defeated `otherwise`](1051-missing-list.md)
+- [1052. Behind slow links, a write could be backdated by the whole delay](1052-backdating-behind-slow-links.md)
+- [1053. A feed from "now" missed a backdated write](1053-feed-misses-a-backdated-write.md)
+- [1054. After a restart, an unused region needed an older shard](1054-unused-region-waits-anew.md)

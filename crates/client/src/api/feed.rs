@@ -41,7 +41,7 @@ const LEAD_EPOCHS: u64 = 16;
 /// Where a feed begins.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Start {
-    /// With every transaction that begins from now on, and perhaps the three seconds or so before.
+    /// With every transaction that begins from now on, and perhaps the six seconds or so before.
     /// To add a feed to what a snapshot shows, start it [since](Self::Since) [`Snapshot::as_of`].
     Now,
     /// As [`Now`](Self::Now) would have, at an earlier moment.
@@ -146,8 +146,8 @@ impl Client {
     }
 
     async fn first_epoch_of(&self, start: Start) -> Result<Epoch, Error> {
-        // A transaction may be stamped with any time whose epoch has not closed.
-        let open_at = |it| self.charter().epoch_of(it - self.charter().timing().close_after());
+        // A transaction may be stamped with any time whose epoch still takes parts.
+        let open_at = |it| self.charter().epoch_of(it - self.charter().timing().open_at_most());
         Ok(match start {
             Start::Now => open_at(self.present().await?.earliest()),
             Start::AsAt(moment) => {

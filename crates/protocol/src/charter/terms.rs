@@ -291,6 +291,12 @@ impl Timing {
         Duration::from_millis(self.close_after_ms.into())
     }
 
+    /// For how long after its end an epoch can take new parts, by the replicas' own clocks, when slow links keep it from
+    /// closing. It is no less than a call's default timeout, so it turns away no part that such a call still waits for.
+    pub fn open_at_most(&self) -> Duration {
+        self.close_after().max(Duration::from_secs(5))
+    }
+
     pub fn grace(&self) -> Duration {
         Duration::from_millis(self.grace_ms.into())
     }

@@ -119,14 +119,20 @@ impl Agreement {
             if entry.state().verdict().is_none() {
                 forget_if_rekeyed(cx, entry);
                 note_flags(cx, entry, peer.seat, said);
+                let was_vouched = entry.talk.vouched_at.is_some();
                 let old = entry.talk.words(said.step).get(peer.seat);
                 if old.is_none_or(|old| is_newer(peer.seat, said, &batch.viewpoint, old)) {
                     firsts += usize::from(old.is_none());
                     keep(cx, entry, peer.seat, said, Proof::InBatch(kept.clone(), place));
                     news.push((handle, said.step));
                 }
+                let may_follow =
+                    !was_vouched && entry.talk.vouched_at.is_some() && entry.pending.came_late;
                 if !can_wait(entry, said) {
                     table.wake(Stage::Agree, handle);
+                }
+                if may_follow {
+                    table.to_vote.insert(said.stamp);
                 }
             }
         }

@@ -9,8 +9,8 @@
 //! A yes vote takes a [`Ballot`], and only [`rule`] makes one. A no vote is always safe.
 
 use ledgerline_protocol::{
-    Charter, Epoch, Header, Part, Reason, ShardId, Stamp, Steps, TransactionId, Version, Violation,
-    limits,
+    Charter, Epoch, Header, Part, Reason, ShardId, Stamp, Steps, Timestamp, TransactionId, Version,
+    Violation, limits,
 };
 
 /// The right to vote yes.
@@ -144,6 +144,22 @@ pub(crate) fn eligible(
     Ok(Eligible(()))
 }
 
+/// Whether a part that arrives `now`, by our own clock, is backdated. Late messages hold the shard's clock back, and
+/// its epochs open, for as long as they are late.
+pub(crate) fn comes_late(charter: &Charter, header: &Header, now: Timestamp) -> bool {
+    now >= charter.end_of(charter.epoch_of(header.ts())) + charter.timing().open_at_most()
+}
+
+/// Rule 7: it came in time, or else two peers have voted yes. So some honest replica got it in time by its own clock.
+///
+/// Our clock may be fast, which looks just like slow links. A no could then stop a shard in which only four work.
+pub(crate) fn unless_backdated(ruling: Ruling, came_late: bool, is_vouched: bool) -> Ruling {
+    match ruling {
+        Ruling::Yes(_) if came_late && !is_vouched => Ruling::Late,
+        ruling => ruling,
+    }
+}
+
 /// What a replica finds at a part's keys and ranges. [`rule`] asks only for what it needs, cheapest first.
 pub(crate) trait Lookup {
     /// Whether a reader has been cleared past one of its writes. See [`read_rules`](super::read_rules).
@@ -169,6 +185,8 @@ pub(crate) enum Ruling {
     Lacking(Stamp),
     /// Abstain: its reads match ours, but ours may be old.
     Doubtful,
+    /// Abstain, until two peers have voted yes.
+    Late,
 }
 
 /// Rule 2: it comes after every cleared reader of what it writes. Rule 3: every read is current.
@@ -196,7 +214,7 @@ pub(crate) fn rule(_: Eligible, lookup: &mut impl Lookup) -> Ruling {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Digest, Timestamp};
+    use ledgerline_protocol::Digest;
     use ledgerline_samples::{amendment, charter, next_terms, payment, proposal};
 
     use super::*;

@@ -35,6 +35,8 @@ pub(crate) struct Pending {
     /// Whether its part has come in time for a vote, and whether it is still waiting for that.
     pub was_taken_in: bool,
     pub is_unvoted: bool,
+    /// Whether it was backdated when it came, by our own clock.
+    pub came_late: bool,
     /// Whether it is waiting here for a pause, or because its author is overdrawn.
     pub is_held_back: bool,
     /// The limit of its present wait for a key or a pause, by the shard's clock.

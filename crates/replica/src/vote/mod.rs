@@ -116,6 +116,7 @@ pub(crate) fn take_part(
     let pending = &mut table[handle].pending;
     (pending.usage, pending.validity) = (usage, screened.validity);
     (pending.was_taken_in, pending.is_unvoted) = (true, true);
+    pending.came_late = vote_rules::comes_late(&cx.charter, header, cx.now);
     (pending.fetching.words.keys, pending.descriptor) = (screened.word, screened.descriptor);
     fetching::begin_early(cx, &mut pending.fetching, header, &part);
     table.to_vote.insert(header.stamp());
@@ -281,6 +282,7 @@ fn judge(cx: &mut Context, table: &mut Table, case: Case) {
             cx.events.note(Event::ReadDoubted);
             abstain(cx, table, handle);
         }
+        Ok(Ruling::Late) => table.set_lock(cx, handle, Lock::None),
         Err(Objection::HoldBack(_)) if table[handle].askers.has_honest_replica() => {
             vote(cx, table, handle, Err(Reason::Overtaken));
         }
@@ -321,7 +323,9 @@ fn admit_and_rule(
         Ruling::No(Reason::StaleRead) => Ruling::No(keys.taken().unwrap_or(Reason::StaleRead)),
         ruling => ruling,
     };
-    let rivals = keys.rivals;
+    let (rivals, entry) = (keys.rivals, &table[handle]);
+    let is_vouched = entry.talk.vouched_at.is_some();
+    let ruling = vote_rules::unless_backdated(ruling, entry.pending.came_late, is_vouched);
     if matches!(ruling, Ruling::Yes(_) | Ruling::WaitFor(_)) {
         admission::yield_to_priority(cx, table, case)?;
     }

@@ -42,6 +42,7 @@ mod script;
 mod sealing;
 mod short_chains;
 mod slow_flushes;
+mod slow_links;
 mod slow_pages;
 mod slow_readers;
 mod slow_sealers;

@@ -111,7 +111,7 @@ async fn now_is_what_replicas_say_during_the_call_whatever_the_clients_clocks_ha
                 patiently(|| client.feed("rec", start.clone())).await.unwrap().cursor()
             };
             let (found, timing) = (cursor(start).await, charter.timing());
-            let mut time = first - timing.close_after() - timing.skew();
+            let mut time = first - timing.open_at_most() - timing.skew();
             while cursor(Start::Since(time)).await != found {
                 time = time + timing.epoch();
                 assert!(time < last + PATIENCE, "it begins elsewhere");

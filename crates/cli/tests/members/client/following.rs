@@ -29,6 +29,23 @@ async fn a_feed_from_now_yields_what_is_saved_after_it_was_opened() {
 }
 
 #[tokio::test]
+async fn a_feed_from_now_begins_with_the_oldest_epoch_that_slow_links_can_hold_open() {
+    let cluster = start(1);
+    let (client, timing) = (cluster.client(0).await, cluster.charter().timing());
+    let cursor = async |start: Start| {
+        crate::common::patiently(|| client.feed("rec", start.clone())).await.unwrap().cursor()
+    };
+    // Nothing is before the first epoch.
+    tokio::time::sleep(timing.open_at_most()).await;
+    let found = cursor(Start::Now).await;
+    let mut oldest_open = now() - timing.open_at_most();
+    while cursor(Start::Since(oldest_open)).await != found {
+        assert!(cluster.charter().epoch_of(oldest_open).0 > 1, "it begins later");
+        oldest_open = oldest_open - timing.epoch();
+    }
+}
+
+#[tokio::test]
 async fn a_new_feed_and_then_a_snapshot_miss_nothing_between_them() {
     let cluster = TestCluster::start(&Plan::default());
     let client = cluster.client(0).await;
