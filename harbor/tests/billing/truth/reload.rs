@@ -61,6 +61,9 @@ impl Remains {
         })
         .await;
         office.said("charter fetch --charter cluster/charter.toml --key cluster/keys/m7.key");
+        for member in [0, 1, 7].into_iter().filter(|it| keyring(&office, *it).exists()) {
+            office.said(&format!("keys publish --as m{member}"));
+        }
         office.desk.upgrade();
         office.desk.list(directory(self.clerks.iter().map(|it| &it.history.patient)));
         (office, self.clerks)
