@@ -679,3 +679,4 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [1052. Behind slow links, a write could be backdated by the whole delay](1052-backdating-behind-slow-links.md)
 - [1053. A feed from "now" missed a backdated write](1053-feed-misses-a-backdated-write.md)
 - [1054. After a restart, an unused region needed an older shard](1054-unused-region-waits-anew.md)
+- [985. A member that got its new key in a reload had a repeated payment saved twice](985-new-key-in-a-reload.md)

@@ -8,9 +8,9 @@ use ledgerline_secrecy::CipherKey;
 
 use super::{Vault, key_files_of};
 use crate::Error;
-use crate::attempt::holding::was_loaded;
+use crate::attempt::holding::{hides_names, was_loaded};
 
-/// Has 32 bytes for each key file, oldest first.
+/// Has 32 bytes for each key file, oldest first. Earlier releases left out the one that was in use at the export.
 const KEYS: &str = "first-key";
 
 /// Has a line `MEMBER ROLE UNTIL` for each [`FormerRole`].
@@ -38,17 +38,17 @@ fn former_roles(charter: &Charter) -> impl Iterator<Item = FormerRole> {
     })
 }
 
-/// The records that an export adds, for each member whose key or role has changed. If an earlier loading has left such
-/// a record, the new value goes after that one's.
+/// The records that an export adds, for each member whose key or role has changed. Where names come from key files,
+/// every member has one, since the loading may give it a new key. If an earlier loading has left such a record, the new
+/// value goes after that one's.
 pub fn past_records(charter: &Charter) -> BTreeMap<Key, Value> {
     let (mut records, roles) = (BTreeMap::new(), Vec::from_iter(former_roles(charter)));
     let lines = roles.iter().map(|it| format!("{} {} {}\n", it.member, it.role, it.until.0));
     let lines = String::from_iter(lines);
     for member in &charter.terms().members {
-        if let [former @ .., _] = &key_files_of(charter, &member.name)[..]
-            && !former.is_empty()
-        {
-            let value = Vec::from_iter(former.iter().flat_map(|it| it.0));
+        let files = key_files_of(charter, &member.name);
+        if files.len() > 1 || hides_names(charter) {
+            let value = Vec::from_iter(files.iter().flat_map(|it| it.0));
             records.insert(record_of(&member.name, KEYS), value.into());
         }
         if roles.iter().any(|it| it.member == member.name) {
@@ -88,8 +88,13 @@ impl Vault<'_> {
         Ok(loaded.chain(former_roles(self.client.charter().at(self.client.now()))).collect())
     }
 
+    /// Without the one that this consortium was founded with.
     async fn keys_before_loading(self) -> Result<Vec<CipherKey>, Error> {
-        Ok(self.past_record(KEYS).await?.as_chunks().0.iter().copied().map(CipherKey).collect())
+        let record = self.past_record(KEYS).await?;
+        let mut keys = Vec::from_iter(record.as_chunks().0.iter().copied().map(CipherKey));
+        keys.dedup();
+        keys.pop_if(|last| *last == self.charter_keys(self.member())[0]);
+        Ok(keys)
     }
 
     async fn past_record(self, name: &str) -> Result<Value, Error> {

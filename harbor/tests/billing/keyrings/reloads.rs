@@ -106,6 +106,20 @@ async fn a_plan_that_ended_under_only_one_key_of_pseudonyms_pays_nothing() {
     bill(&new, "W1001/m7/m0/2", SETTLE);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_the_reload_itself_replaces_does_not_pass_for_the_first() {
+    let old = without_keyrings(Desk::open());
+    old.said(&payment(1));
+    let (rows, [key, first]) = (export(&old), ["m0.key", "m0.old"].map(|it| key_path(&old, it)));
+    fs::rename(&key, &first).unwrap();
+    old.said(&format!("keygen {}", key.display()));
+    let new = load(&old, rows).await;
+    assert!(!new.run(&payment(1)).status.success());
+    new.said(&format!("keys rotate --may-reopen --old-key {}", first.display()));
+    assert!(new.said(&payment(1)).contains("Already saved"));
+    assert_eq!(new.balance(), 500);
+}
+
 /// The exports of the releases of the first level had no record of former key files.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_made_up_digest_key_does_not_pass_for_true_after_a_reload_with_no_record_of_the_first() {
