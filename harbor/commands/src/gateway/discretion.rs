@@ -9,7 +9,6 @@ pub fn without_stored_facts(error: &Error) -> Option<&'static str> {
         // These quote only the request and the charter.
         Error::Flawed(_)
         | Error::BadLine { .. }
-        | Error::InTheFuture { .. }
         | Error::Days { .. }
         | Error::DeniedTwice(_)
         | Error::NoLine(_)
@@ -51,6 +50,7 @@ pub fn without_stored_facts(error: &Error) -> Option<&'static str> {
             "the claim is at another stage than this needs"
         }
         Error::Refundable(_) => "a refund must be above 0, and at most what is left of the payment",
+        Error::InTheFuture { .. } => "a line is for care that is in the future",
         Error::OtherOffer(_) => "that is not the latest offer",
         Error::NoFee(_) | Error::NoOffer(_) | Error::TwoOffers(_) => {
             "no one offer has fees for all of the claim's procedures and days"
@@ -74,7 +74,12 @@ mod tests {
     #[test]
     fn free_text_is_shown_only_if_it_is_about_what_was_sent() {
         let text = || String::from("acme-health");
-        for error in [Error::Refused(text()), Error::Period(text()), Error::Unordered(7)] {
+        for error in [
+            Error::InTheFuture { line: 1, day: "2030-01-31".parse().unwrap() },
+            Error::Refused(text()),
+            Error::Period(text()),
+            Error::Unordered(7),
+        ] {
             assert!(without_stored_facts(&error).is_some(), "{error}");
         }
         assert_eq!(without_stored_facts(&Error::Flawed(text())), None);
