@@ -13,3 +13,10 @@ already been dropped, the bytes are wrong, and checksums find that as they find 
 **Cost.** One file is made and removed for each file that a start syncs.
 
 **Test.** `a_start_syncs_a_moved_file_and_after_a_failure_writes_it_again_however_many_starts_later`.
+
+**What the fix broke.** An independent check of the operator's tools found two faults before it was released. A note was
+named by the inode alone, so a file of the log, on another volume, used up a table's. It now names the folder too, which
+the test above checks with a hard link. And a start that was killed while it synced a write-protected file left a note
+that stopped every later start. Such a file now gets its note only once a sync has failed, and the error says to make it
+writable. The cost is that a kill between that failure and its note goes unnoticed. The test is
+`a_start_that_is_killed_while_it_syncs_a_protected_file_does_not_stop_the_next`.

@@ -13,3 +13,9 @@ cannot keep passes its rights to no other. A new file that may hold records, suc
 
 **Test.** `a_member_writes_its_files_in_a_drop_folder_and_extends_a_charter_file_of_anothers` and
 `a_new_remittance_is_private_since_it_names_patients`.
+
+**What the fix broke.** An independent check of the operator's tools found [bug 221](221-keyrings-place-and-owner.md) again before it was
+released: an administrator who was not root took over a service's keyring and charter file, and locked it out. A keyring
+keeps its owner and group again, or the change fails. A client saves a charter only if no reader can be lost: all may
+read it, or it keeps an owner other than root and a group that could read. The test is
+`a_keyring_or_a_charter_file_is_not_replaced_if_that_would_lock_out_a_reader`, which needs root.

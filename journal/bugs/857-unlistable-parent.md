@@ -9,4 +9,8 @@ start, `backup take`, `keygen` and `x12 remit` all failed there.
 
 **Cost.** In such a folder a sync also waits for other programs' writes.
 
-**Test.** Both tests in `crates/cli/tests/operators/unprivileged.rs`.
+**Test.** The tests in `crates/cli/tests/operators/unprivileged.rs`.
+
+**What the fix broke.** An independent check of the operator's tools found, before it was released, that a gateway did
+not start there with an empty access log that it might only write. A file that cannot be read is now opened for
+appending. Its test is in the same file.

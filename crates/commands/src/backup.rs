@@ -78,13 +78,14 @@ pub fn run(arguments: Arguments, application: &dyn Application) -> anyhow::Resul
         Arguments::Take { data, to, max_age, reread_every } => {
             take(&data, &to, max_age, Rereading { period: *reread_every, ..Rereading::default() })?;
         }
-        Arguments::Check { backup, charter, against } => {
-            let backup = open(&backup)?;
+        Arguments::Check { backup: given, charter, against } => {
+            let backup = open(&given)?;
             check_rows(&backup, against.as_deref(), Arc::new(read_charter(charter)?))?;
             // Last, since the rows of a backup that fails only this can still be rescued.
             let name = backup.path().display();
             let checked = backup.check_files().and_then(|()| backup.owner());
             checked.with_context(|| format!("no replica would start from {name}"))?;
+            Backup::check_series(&given)?;
         }
         Arguments::Export(exporting) => export::export(exporting, application)?,
         Arguments::Tail { data, out } => salvage::write_tail(&data, &out)?,

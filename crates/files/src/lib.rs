@@ -26,11 +26,36 @@ impl Readers {
     }
 }
 
+/// What a draft must keep of the old file, or else be refused.
+#[derive(Clone, Copy)]
+pub enum Keeping {
+    /// For an output that the user has asked to be replaced.
+    WhatItMay,
+    EveryReader,
+    OwnerAndGroup,
+}
+
+impl Keeping {
+    fn allows(self, old: &Metadata, new: &Metadata) -> bool {
+        let (has_owner, has_group) = (new.uid() == old.uid(), new.gid() == old.gid());
+        let is_public = old.mode() & 0o044 == 0o044;
+        match self {
+            Keeping::WhatItMay => true,
+            // The old owner need not be in the file's group.
+            Keeping::EveryReader => {
+                is_public || (has_owner || old.uid() == 0) && (has_group || old.mode() & 0o040 == 0)
+            }
+            Keeping::OwnerAndGroup => has_owner && has_group,
+        }
+    }
+}
+
 /// The name that a draft is to take.
 pub struct Target {
     path: PathBuf,
     old: Option<Metadata>,
     readers: Readers,
+    keeping: Keeping,
 }
 
 impl Target {
@@ -46,12 +71,16 @@ impl Target {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             Err(error) => return Err(error),
         };
-        Ok(Target { path: path.to_owned(), old, readers })
+        Ok(Target { path: path.to_owned(), old, readers, keeping: Keeping::WhatItMay })
     }
 
     /// A name in a folder of the program's own, where nothing is kept of the old file. That may be damaged.
     pub fn afresh(path: &Path, readers: Readers) -> Target {
-        Target { path: path.to_owned(), old: None, readers }
+        Target { path: path.to_owned(), old: None, readers, keeping: Keeping::WhatItMay }
+    }
+
+    pub fn keeping(self, keeping: Keeping) -> Target {
+        Target { keeping, ..self }
     }
 
     /// The old file may be private.
@@ -67,7 +96,7 @@ impl Target {
 
     /// Gives a draft the old file's readers, and puts it on the disk.
     pub fn make_ready(&self, draft: &File) -> io::Result<()> {
-        self.old.iter().try_for_each(|old| pass_on(old, draft))?;
+        self.old.iter().try_for_each(|old| pass_on(old, draft, self.keeping))?;
         draft.sync_all()
     }
 
@@ -86,10 +115,14 @@ impl Target {
 }
 
 /// Only root may give a file away, and others only to their own groups. A group that had no rights gains none.
-fn pass_on(old: &Metadata, draft: &File) -> io::Result<()> {
+fn pass_on(old: &Metadata, draft: &File, keeping: Keeping) -> io::Result<()> {
     let given = fchown(draft, Some(old.uid()), Some(old.gid()))
         .or_else(|_| fchown(draft, None, Some(old.gid())));
     let (mode, now) = (old.mode() & 0o7777, draft.metadata()?);
+    if !keeping.allows(old, &now) {
+        let why = "this user cannot keep the file's owner and group, who could lose the use of it";
+        return Err(io::Error::new(ErrorKind::PermissionDenied, why));
+    }
     let has_its_group = given.is_ok() || now.gid() == old.gid();
     let mode = if has_its_group { mode } else { mode & !0o070 | (mode & 0o007) << 3 };
     if mode == now.mode() & 0o7777 {
@@ -107,7 +140,10 @@ pub fn sync_name(path: &Path) -> io::Result<()> {
     match File::open(folder_of(path)?) {
         // A folder that we may not list cannot be opened, but its file system can be synced through what is in it.
         Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-            Ok(rustix::fs::syncfs(File::open(path)?)?)
+            // A log may be ours only to add to.
+            let file = File::open(path)
+                .or_else(|denied| File::options().append(true).open(path).map_err(|_| denied));
+            Ok(rustix::fs::syncfs(file?)?)
         }
         folder => folder?.sync_all(),
     }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use ledgerline_files::{Readers, Target, sync_name};
+use ledgerline_files::{Keeping, Readers, Target, sync_name};
 use zeroize::Zeroizing;
 
 use crate::{Keyring, Secret};
@@ -88,7 +88,7 @@ impl KeyringPlace {
                 .rand_bytes(DRAFT_NAME_CHARACTERS)
                 .tempfile_in(self.folder())?;
             file.write_all(&Zeroizing::new(serde_json::to_vec_pretty(keyring)?))?;
-            self.target()?.make_ready(file.as_file())?;
+            self.target()?.keeping(Keeping::OwnerAndGroup).make_ready(file.as_file())?;
             sync_name(file.path())?;
             Ok(self.name_of(&file.keep()?.1).expect("it has the prefix"))
         })

@@ -3,8 +3,9 @@
 //! **Invariant: a replica builds on no file that is only in memory.**
 //!
 //! Linux reports a failed write-back once, to a sync, and then serves the pages from memory as if the disk had them. So
-//! an empty file `unsynced-<inode>` is made before each sync, and stays until a sync has worked for the whole file. One
-//! that has that note is written again first. The note need not be durable, since a reboot empties the memory too.
+//! an empty file `unsynced-<folder>-<inode>` is made before each sync, and stays until a sync has worked for the whole
+//! file. One that has that note is written again first. The note need not be durable, since a reboot empties the memory
+//! too. It names the folder because each may be a volume, with inode numbers of its own.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -36,9 +37,18 @@ fn unless_unreadable<T>(read: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+fn open_to_write(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).open(path)
+}
+
 /// Writes a file's bytes over themselves, so that the disk is asked to take them once more.
 fn write_again(path: &Path, patience: &mut Patience) -> io::Result<()> {
-    let file = File::options().read(true).write(true).open(path)?;
+    let file = open_to_write(path).map_err(|error| {
+        io::Error::new(
+            error.kind(),
+            format!("it must be written again, so make it writable: {error}"),
+        )
+    })?;
     let (modified, mut chunk, mut offset) = (file.metadata()?.modified()?, vec![0; CHUNK_BYTES], 0);
     while let Some(bytes @ 1..) =
         unless_unreadable(patience.read(|| file.read_at(&mut chunk, offset)))?
@@ -54,11 +64,13 @@ fn write_again(path: &Path, patience: &mut Patience) -> io::Result<()> {
 impl DataFolder {
     pub fn sync_arrivals(&self) -> Result<(), FolderError> {
         let mut patience = Patience::default();
-        for folder in [self.log(), self.store(), self.path().to_owned()] {
+        for (label, folder) in
+            [("log", self.log()), ("store", self.store()), ("top", self.path().to_owned())]
+        {
             let unusable = |error| FolderError::Unusable(folder.clone(), error);
             let names = directory::names_in(&folder).map_err(unusable)?;
             for path in names.iter().map(|it| folder.join(it)) {
-                self.sync_arrival(&path, &mut patience)
+                self.sync_arrival(label, &path, &mut patience)
                     .map_err(|error| FolderError::Unsynced(path, error))?;
             }
             if !names.is_empty() {
@@ -71,18 +83,25 @@ impl DataFolder {
         notes.try_for_each(|it| fs::remove_file(self.path().join(it))).map_err(self.unusable())
     }
 
-    fn sync_arrival(&self, path: &Path, patience: &mut Patience) -> io::Result<()> {
+    fn sync_arrival(&self, label: &str, path: &Path, patience: &mut Patience) -> io::Result<()> {
         let found = unless_unreadable(patience.read(|| path.metadata()))?;
         let Some(found) = found.filter(|it| it.is_file() && it.len() > 0) else { return Ok(()) };
-        let note = self.path().join(format!("{NOTE_PREFIX}{}", found.ino()));
+        let note = self.path().join(format!("{NOTE_PREFIX}{label}-{}", found.ino()));
         if note.try_exists()? {
             tracing::warn!(?path, "its last sync failed or was cut short; writing it again");
             write_again(path, patience)?;
         } else if has_just_arrived(&found, SystemTime::now())
             && let Some(file) = unless_unreadable(patience.read(|| File::open(path)))?
         {
-            File::create(&note)?;
+            // A kill would leave a note that no start could act on, so such a file gets one only for a failure.
+            let is_noted = open_to_write(path).is_ok();
+            if is_noted {
+                File::create(&note)?;
+            }
             if let Err(error) = file.sync_all() {
+                if !is_noted {
+                    File::create(&note)?;
+                }
                 tracing::error!(
                     ?path, %error,
                     "a sync has failed; writing the file again. Keep any other copy until an audit has passed"
@@ -92,7 +111,7 @@ impl DataFolder {
         } else {
             return Ok(());
         }
-        fs::remove_file(note)
+        directory::remove_file(&note).map(drop)
     }
 }
 

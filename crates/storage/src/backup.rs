@@ -19,7 +19,7 @@ use ledgerline_replica::{Flaw, SealedCopy};
 
 use self::readings::Readings;
 pub use self::readings::{Rereading, Unread};
-use self::series::{backups_in, newest_in};
+use self::series::{Survey, backups_in, survey};
 use self::taking::Taking;
 use crate::directory::FROZEN;
 use crate::store::space;
@@ -53,6 +53,12 @@ pub enum BackupError {
     NoRoom(PathBuf, u64),
     #[error("{0} holds no backup")]
     Missing(PathBuf),
+    #[error("{0} holds backups of several replicas. Name one backup")]
+    Mixed(PathBuf),
+    #[error(
+        "{0} is damaged, and may be the newest backup. If it is not, move it out of the series"
+    )]
+    Undated(PathBuf),
     #[error(
         "{0} is not empty, and its store may be newer than the backup. If it is of no use, remove only `store` in it"
     )]
@@ -110,7 +116,7 @@ impl Backup {
         fs::metadata(data.store()).map_err(at(&data.store()))?;
         let (owner, lock) = (data.owner()?, data.path().join(FROZEN));
         let _locks = (lock_private(&lock, data.path())?, lock_private(series, data.path())?);
-        if let Some(newest) = newest_in(series)? {
+        if let Some(newest) = survey(series, Some(owner))?.newest {
             // One of another format is only not built on.
             let checked = DataFolder::open_either(&newest).and_then(|it| it.check_owner(owner));
             if let Err(foreign @ FolderError::Foreign { .. }) = checked {
@@ -134,12 +140,21 @@ impl Backup {
 
     /// Opens one backup, or the newest of a series.
     pub fn open(path: &Path) -> Result<Backup> {
-        let folder = DataFolder::open_either(&newest_in(path)?.unwrap_or(path.to_owned()))?;
+        let Survey { newest, undated } = survey(path, None)?;
+        for damaged in undated {
+            tracing::warn!("{}", BackupError::Undated(damaged));
+        }
+        let folder = DataFolder::open_either(newest.as_deref().unwrap_or(path))?;
         if folder.store().is_dir() {
             Ok(Backup(folder))
         } else {
             Err(BackupError::Missing(path.into()))
         }
+    }
+
+    /// Fails if [`open`](Self::open) passes over a backup that may be newer than the one that it takes.
+    pub fn check_series(path: &Path) -> Result<()> {
+        survey(path, None)?.undated.pop().map_or(Ok(()), |it| Err(BackupError::Undated(it)))
     }
 
     pub fn path(&self) -> &Path {

@@ -11,7 +11,7 @@
 //! - `last-read`: see `backup/readings.rs`.
 //! - `parent`, `seeds`, `row-check`: see `seeds.rs`.
 //! - `revival`, `revival-findings.txt`: see `revival.rs`.
-//! - `unsynced-<inode>`: see `arrivals.rs`.
+//! - `unsynced-<folder>-<inode>`: see `arrivals.rs`.
 //! - `damaged-<number>`: see `aside.rs`.
 
 use std::collections::BTreeMap;

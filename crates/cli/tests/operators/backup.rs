@@ -6,6 +6,7 @@ mod losing;
 mod reloading;
 mod restoring;
 mod reviving;
+mod strays;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

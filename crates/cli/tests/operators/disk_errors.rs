@@ -171,6 +171,8 @@ async fn a_start_syncs_a_moved_file_and_after_a_failure_writes_it_again_however_
         shard.files(victim, ".sst").into_iter().max_by_key(|it| it.metadata().unwrap().len());
     let (table, moved) = ([largest.unwrap()], shard.0.dir().join("moved"));
     fs::copy(&table[0], &moved).and_then(|_| fs::rename(&moved, &table[0])).unwrap();
+    // If the log is on a volume of its own, one of its files may have the table's inode number.
+    fs::hard_link(&table[0], shard.0.data_dir(victim).join("log/twin")).unwrap();
 
     let trace = shard.restart_with(victim, "fsync:error=EIO", &table);
     assert!(!shard.serves(victim) && is_written_again(trace));

@@ -10,7 +10,10 @@ use ledgerline_protocol::MemberId;
 use ledgerline_transport::read_charter;
 
 use crate::common::changes::{add_findings, amend};
-use crate::common::{BINARY, TestCluster, assert_fails_with, files_in, printed_by, replica};
+use crate::common::gateway::Running;
+use crate::common::{
+    BINARY, TestCluster, assert_fails_with, eventually, files_in, printed_by, replica,
+};
 
 /// Root without its capabilities is such a user, and can still reach the program.
 fn launcher() -> Vec<String> {
@@ -80,4 +83,69 @@ async fn a_member_writes_its_files_in_a_drop_folder_and_extends_a_charter_file_o
     assert_eq!(read_charter(&charter).unwrap().terms(), chain.terms());
     assert_eq!(mode_of(charter), if is_anothers { 0o644 } else { 0o664 }, "no group gains a right");
     assert_eq!(["it.parts", "export"].map(|it| mode_of(folder.join(it))), [0o600; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keyring_or_a_charter_file_is_not_replaced_if_that_would_lock_out_a_reader() {
+    // Only root can give a file away.
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let cluster = TestCluster::start(&Plan::default());
+    let [charter, keyring] = ["own.toml", "own.keyring"].map(|it| cluster.dir().join(it));
+    fs::copy(cluster.charter_path(), &charter).unwrap();
+    let key = cluster.member_key_path(MemberId(0));
+    let flags = format!("--charter own.toml --key {} --timeout=2m", key.display());
+    let rotate = format!("keys rotate --keyring own.keyring {flags}");
+    printed_by(&run(&cluster, &rotate));
+    amend(&cluster, add_findings).await;
+    let contents = || [&charter, &keyring].map(|it| fs::read(it).unwrap());
+    let before = contents();
+    for (owner, group) in [(4_321, 0), (0, 4_322)] {
+        for file in [&charter, &keyring] {
+            chown(file, Some(owner), Some(group)).unwrap();
+            set_mode(file, 0o660);
+        }
+        printed_by(&run(&cluster, &format!("put finding/{owner} x {flags}")));
+        assert_fails_with(&run(&cluster, &rotate), "own.keyring: this user cannot keep");
+        assert!(contents() == before);
+    }
+}
+
+#[test]
+fn a_start_that_is_killed_while_it_syncs_a_protected_file_does_not_stop_the_next() {
+    let (mut cluster, victim) = (TestCluster::create(&Plan::default()), replica(0, 0));
+    let plain = [launcher(), vec!["replica".into()]].concat();
+    let kept = cluster.data_dir(victim).join("founding-charter.toml");
+    for it in cluster.replicas() {
+        cluster.set_subcommand(it, plain.clone());
+    }
+    cluster.start("env").unwrap();
+    cluster.wait_ready().unwrap();
+    cluster.kill(victim).unwrap();
+    fs::copy(cluster.charter_path(), &kept).unwrap();
+    set_mode(&kept, 0o444);
+    let killer = ["strace", "-D", "-f", "-qq", "-e", "inject=fsync:signal=KILL", "-P"];
+    let killer = killer.into_iter().chain(kept.to_str()).map(String::from);
+    cluster.set_subcommand(victim, killer.chain(plain.clone()).collect());
+    cluster.restart(victim).unwrap();
+    eventually("the start is killed", || cluster.dead() == [victim]);
+    cluster.set_subcommand(victim, plain);
+    cluster.restart(victim).unwrap();
+    cluster.wait_ready().unwrap();
+}
+
+#[test]
+fn a_gateway_starts_with_an_empty_log_that_it_may_only_write_in_a_folder_that_it_may_not_list() {
+    let cluster = TestCluster::start(&Plan::default());
+    let (folder, log) = (cluster.dir().join("audit"), cluster.dir().join("audit/access"));
+    fs::create_dir(&folder).and_then(|()| fs::write(&log, "")).unwrap();
+    set_mode(&log, 0o200);
+    set_mode(&folder, 0o100);
+    let mut command = Command::new("env");
+    command.args(launcher()).current_dir(cluster.dir());
+    command.args("gateway --charter charter.toml --access-log audit/access".split(' '));
+    command.args(["--listen", "127.0.0.1:0", "--key"]).arg(cluster.member_key_path(MemberId(0)));
+    Running::start(&mut command).wait_to_hear("The gateway of m0 is at");
+    set_mode(&folder, 0o700);
 }

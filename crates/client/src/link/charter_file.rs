@@ -5,7 +5,7 @@ use std::error::Error;
 use std::fs;
 use std::path::Path;
 
-use ledgerline_files::{Readers, Target};
+use ledgerline_files::{Keeping, Readers, Target};
 use ledgerline_protocol::Charter;
 use ledgerline_transport::read_charter;
 
@@ -19,7 +19,7 @@ pub(super) fn extend(path: &Path, chain: &Charter) {
 
 fn try_to_extend(path: &Path, chain: &Charter) -> Result<(), Box<dyn Error>> {
     let path = fs::canonicalize(path)?;
-    let target = Target::at(&path, Readers::All)?;
+    let target = Target::at(&path, Readers::All)?.keeping(Keeping::EveryReader);
     // Another client may have come further, or someone may have put another consortium's there.
     let kept = read_charter(&path)?;
     if chain.chain().skip(1).all(|it| it.terms() != kept.terms()) {

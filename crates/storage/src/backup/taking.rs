@@ -8,10 +8,10 @@ use ledgerline_protocol::Epoch;
 use ledgerline_replica::{Flaw, StoreError};
 
 use super::readings::{Readings, Rereading};
-use super::series::name_of;
+use super::series::{name_of, survey};
 use super::{
-    Backup, BackupError, Result, Transfer, UNFINISHED, at, copy_file, copy_store, newest_in,
-    open_copy, remove, require_room, suspect_all_in,
+    Backup, BackupError, Result, Transfer, UNFINISHED, at, copy_file, copy_store, open_copy,
+    remove, require_room, suspect_all_in,
 };
 use crate::{DataFolder, directory};
 
@@ -29,7 +29,8 @@ impl Taking<'_> {
     /// Nothing gets a backup's name, or keeps it, unless each of its files has a [reading](super::readings).
     pub fn add(&self, epoch: Epoch) -> Result<(Backup, Transfer)> {
         let (series, path) = (self.series, self.series.join(name_of(epoch)));
-        let earlier = newest_in(series)?.and_then(|path| DataFolder::open_either(&path).ok());
+        let newest = survey(series, Some(self.data.owner()?))?.newest;
+        let earlier = newest.and_then(|path| DataFolder::open_either(&path).ok());
         // It would only be copied again, and no one would learn that older backups lack it too.
         let is_damaged = earlier.as_ref().is_some_and(Readings::show_damage_in);
         if is_damaged {
