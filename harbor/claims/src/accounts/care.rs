@@ -10,7 +10,7 @@ use std::time::SystemTime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_x12::Room;
 
-use super::overlap::{ALWAYS, Days, meet, span};
+use super::overlap::{ALWAYS, Days, coincide, meet, span};
 use crate::documents::fhir;
 use crate::documents::shown::Shown;
 use crate::documents::x12::Sender;
@@ -85,11 +85,14 @@ pub(crate) struct Service {
     pub at: u16,
     /// Digests of the contract's code, of the document's, and of those of any line that it follows.
     pub codes: BTreeSet<u32>,
+    /// A digest of the contract's code as it is spelt, which is all that its insurer goes by.
+    pub procedure: u32,
     pub modifiers: BTreeSet<u32>,
     pub days: Days,
     pub billed: Cents,
     pub is_a_sum: bool,
-    pub is_a_room: bool,
+    /// The kind of [`Room`], if it bills nights.
+    pub room: Option<u8>,
     /// Whether it is the hospital's part or its physicians', if it is one of [two](has_two_parts).
     pub is_institutional: Option<bool>,
     /// Whether a ruling could give anything for it.
@@ -102,9 +105,24 @@ pub(super) fn digest(code: &str) -> u32 {
     u32::from_be_bytes(Name::of(&code.to_ascii_uppercase()).start())
 }
 
+/// Digests of the contract's code and of the document's, for the line `at` this place.
+pub(super) fn codes_of(claim: &Claim, shown: &Shown, at: usize) -> BTreeSet<u32> {
+    shown.codes[at].iter().chain([&claim.lines[at].procedure]).map(|it| digest(it)).collect()
+}
+
+pub(super) fn modifiers_of(line: &Line) -> BTreeSet<u32> {
+    line.modifiers.iter().map(|it| digest(it)).collect()
+}
+
 impl Service {
+    /// A night is one service at any level of care, but the day of a transfer may be on both bills.
     pub fn collides_with(&self, other: &Service) -> bool {
-        meet(self.days, other.days) && !self.codes.is_disjoint(&other.codes)
+        (meet(self.days, other.days) && self.has_a_code_of(other))
+            || (self.room.is_some() && self.room == other.room && coincide(self.days, other.days))
+    }
+
+    pub fn has_a_code_of(&self, other: &Service) -> bool {
+        !self.codes.is_disjoint(&other.codes)
     }
 
     /// A physician's part of a service has the hospital's code, with the modifier 26.
@@ -119,6 +137,7 @@ impl Service {
     /// Takes in what the line that it follows is known by.
     pub fn inherit(&mut self, earlier: &Service) {
         self.codes.extend(&earlier.codes);
+        self.room = self.room.or(earlier.room);
         self.days = span(self.days, earlier.days);
     }
 }
@@ -160,12 +179,13 @@ pub(crate) fn services(lineage: &[Dated<Claim>]) -> Vec<Service> {
     let kind = LazyCell::new(|| is_institutional(claim));
     let service = |(at, line): (usize, &Line)| Service {
         at: at as u16,
-        codes: shown.codes[at].iter().chain([&line.procedure]).map(|it| digest(it)).collect(),
-        modifiers: line.modifiers.iter().map(|it| digest(it)).collect(),
+        codes: codes_of(claim, &shown, at),
+        procedure: u32::from_be_bytes(Name::of(&line.procedure).start()),
+        modifiers: modifiers_of(line),
         days: shown.days[at].or(undated).expect("an undated line has been given days"),
         billed: line.billed,
         is_a_sum: shown.sums[at],
-        is_a_room: shown.rooms[at].or(Room::named(&line.procedure)).is_some(),
+        room: shown.rooms[at].or(Room::named(&line.procedure)).map(|it| it as u8),
         is_institutional: has_two_parts(claim, &shown, at).then(|| *kind).flatten(),
         is_payable: line.billed > shown.not_covered[at]
             && claim.left.as_ref().is_none_or(|left| left[at] > 0),

@@ -15,7 +15,7 @@ use crate::model::error::unnamed;
 use crate::store::source::{find, first_id};
 use crate::{Claim, ClaimId, Dated, Error, Record, Response, Status, opened};
 
-/// The most versions whose fates are read, at three keys each. Any others count as live.
+/// The most versions whose fates a transaction reads, at three keys each. Any others that are not void raise a doubt.
 const FATES: usize = 128;
 
 /// Reads the sheets that the versions in a `lineage` name, so that [`admit`] waits for no round trip. If it `is_first`
@@ -139,10 +139,37 @@ pub(super) async fn judge(
         let Some(id) = id else { return Ok(None) };
         Ok::<_, Error>(Some((party.key, fate_of(transaction, &id).await?)))
     };
-    let unread = Vec::from_iter(unread.take(FATES));
+    let mut unread = Vec::from_iter(unread);
+    if unread.len() > FATES {
+        for some in unread.chunks(FATES) {
+            let each = some.iter().map(|it| is_void_aside(transaction, it, like));
+            let all = some.iter().zip(Box::pin(try_join_all(each)).await?);
+            fates
+                .0
+                .extend(all.filter(|it| it.1).map(|it| (it.0.key, Fate::Void)).collect::<Vec<_>>());
+        }
+        unread.retain(|it| !fates.is_void(it));
+    }
+    let unknown = BTreeSet::from_iter(unread.iter().skip(FATES).map(|it| it.key));
+    unread.truncate(FATES);
     fates.0.extend(try_join_all(unread.into_iter().map(read)).await?.into_iter().flatten());
-    let verdicts = others.into_iter().map(|it| (decide(own, &it, &fates), it));
+    let verdicts = others.into_iter().map(|it| match decide(own, &it, &fates) {
+        verdict if unknown.contains(&it.own().key) => (verdict.min(Verdict::InDoubt), it),
+        verdict => (verdict, it),
+    });
     Ok(verdicts.filter(|it| it.0 != Verdict::Clear).collect())
+}
+
+/// A void is final, so reading it need not be a part of the transaction.
+async fn is_void_aside(
+    transaction: &Transaction,
+    party: &Party,
+    like: &ClaimId,
+) -> Result<bool, Error> {
+    let get = |key: Key| async move { Ok::<_, Error>(transaction.client().get(key).await?) };
+    let Some(id) = records::find_by(transaction, party, like, get).await? else { return Ok(false) };
+    let status = get(id.status_key()).await?;
+    Ok(status.and_then(|it| Status::from_value(&it)).is_some_and(|it| it.stage.is_void()))
 }
 
 /// An entry may have outlived its claim, if a shard has been lost.

@@ -102,7 +102,7 @@ fn compare(ours: &[Step], theirs: &[Step], fates: &Fates) -> Verdict {
     }
     let (a, b) = (ours[shared], theirs[shared]);
     let is_omitted = |it: Step| ours.iter().all(|own| own.party.place != it.party.place);
-    match fates.denial(other) {
+    let verdict = match fates.denial(other) {
         // What is denied as the patient's is the next plan's to pay, so that must name it.
         Some(Group::Patient) if other.party.place < new.party.place && is_omitted(other) => {
             omission(new, other)
@@ -112,7 +112,9 @@ fn compare(ours: &[Step], theirs: &[Step], fates: &Fates) -> Verdict {
         // They have been billed as if this place had no claim.
         None if a.party.place < b.party.place => Verdict::InDoubt,
         None => rivalry([a, b], [new, other], shared > 0),
-    }
+    };
+    // Two kinds of bed may each have had some of a period's nights.
+    if new.service.has_a_code_of(other.service) { verdict } else { verdict.min(Verdict::InDoubt) }
 }
 
 /// A `new` line does not follow one that is in an earlier place.
@@ -132,13 +134,21 @@ fn rivalry([a, b]: [Step; 2], [new, other]: [Step; 2], draw_on_one_line: bool) -
     let have_met = one_plan
         || (!a.party.names.is_disjoint(&b.party.names) && a.service.collides_with(b.service));
 
+    // A claim for the right knee has named the left knee's, so what they follow does not tell them apart.
+    let strays = !are_alike([a.service, new.service]) || !are_alike([b.service, other.service]);
+    if !alike && strays && are_alike([new.service, other.service]) {
+        return Verdict::InDoubt;
+    }
     let are_two_patients = have_met && !one_plan && a.party.payer == b.party.payer;
     let is_further = one_plan && (!alike || adds_to_denied(a, b) || adds_to_denied(b, a));
     if !draw_on_one_line && (are_two_patients || is_further) {
         return Verdict::Clear;
     }
+    // An insurer finds duplicates by the contract's code. Its nights under two codes are counted elsewhere.
+    let is_renamed =
+        a.service.procedure != b.service.procedure && a.service.has_a_code_of(b.service);
     // The later of the two was decided when it came, or one plan has both, and its insurer checks for duplicates.
-    if have_met && !is_denied && (!is_new || (one_plan && !draw_on_one_line)) {
+    if have_met && !is_denied && (!is_new || (one_plan && !draw_on_one_line && !is_renamed)) {
         return Verdict::Clear;
     }
     // Under another member id, it may be a sibling's.
@@ -178,5 +188,5 @@ fn adds_to_denied(live: Step, denied: Step) -> bool {
     denied.is_denied
         && !live.is_denied
         && ((live.is_a_repeat() && !denied.is_a_repeat())
-            || (live.is_a_sum && live.billed <= denied.billed / 2))
+            || (live.is_a_sum && live.room.is_none() && live.billed <= denied.billed / 2))
 }

@@ -2,7 +2,8 @@
 
 use ledgerline_x12::{Figures, Kind, Stated};
 
-use super::overlap::{coincide, is_one_service};
+use super::care::{codes_of, modifiers_of};
+use super::overlap::{coincide, is_a_reading};
 use crate::documents::shown::Shown;
 use crate::{Claim, Version};
 
@@ -40,10 +41,14 @@ fn most(it: &Figures) -> i64 {
 pub(super) fn lines_followed(later: &Claim, earlier: &Version) -> Option<Vec<usize>> {
     let (its, figures) = (&earlier.claim.record.lines, figures_of(earlier));
     let (own_shown, its_shown) = (Shown::or_bare(later), Shown::or_bare(&earlier.claim.record));
+    let its_codes =
+        Vec::from_iter((0..its.len()).map(|at| codes_of(&earlier.claim.record, &its_shown, at)));
+    let its_modifiers = Vec::from_iter(its.iter().map(modifiers_of));
     let mut places = Vec::new();
     for (turn, line) in later.lines.iter().enumerate() {
+        let (codes, modifiers) = (codes_of(later, &own_shown, turn), modifiers_of(line));
         let likeness =
-            |at: &usize| (its[*at].procedure == line.procedure, its[*at].billed == line.billed);
+            |at: &usize| (!its_codes[*at].is_disjoint(&codes), its[*at].billed == line.billed);
         let free = (0..its.len()).filter(|at| {
             let days = own_shown.days[turn].zip(its_shown.days[*at]);
             !places.contains(at)
@@ -52,8 +57,12 @@ pub(super) fn lines_followed(later: &Claim, earlier: &Version) -> Option<Vec<usi
         });
         places.push(free.max_by_key(|at| {
             let is_in_turn = *at == turn && later.lines.len() == its.len();
-            let is_alike = (its[*at] == *line, is_one_service(&its[*at], line));
-            (likeness(at), is_alike, is_in_turn, most(&figures[*at]))
+            let ((has_code, has_charge), others) = (likeness(at), &its_modifiers[*at]);
+            let shared = others.intersection(&modifiers).count();
+            let is_alike = (others.is_subset(&modifiers) || modifiers.is_subset(others))
+                && is_a_reading(&its[*at]) == is_a_reading(line);
+            let details = (its[*at] == *line, *others == modifiers, is_alike);
+            (has_code, shared, has_charge, details, is_in_turn, most(&figures[*at]))
         })?);
     }
     Some(places)

@@ -63,7 +63,8 @@ impl Nearby {
     ) -> Result<Vec<Story>, Error> {
         match self.has_rooms {
             true => {
-                self.stories(transaction, names, |it| it.services().any(|it| it.is_a_room)).await
+                self.stories(transaction, names, |it| it.services().any(|it| it.room.is_some()))
+                    .await
             }
             false => Ok(Vec::new()),
         }

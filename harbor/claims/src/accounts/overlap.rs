@@ -126,11 +126,6 @@ fn are_alike(one: &Line, other: &Line) -> bool {
     one.procedure == other.procedure && (is_within(one, other) || is_within(other, one))
 }
 
-/// The same, whoever has billed them.
-pub(super) fn is_one_service(one: &Line, other: &Line) -> bool {
-    are_alike(one, other) && is_a_reading(one) == is_a_reading(other)
-}
-
 impl Service<'_> {
     /// Its days, and that of the discharge if they may leave that out.
     fn reach(&self) -> Days {

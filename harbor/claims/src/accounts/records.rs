@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use ledgerline_client::secrecy::{PrivateKey, Secret};
-use ledgerline_client::{Client, Key, Transaction, limits};
+use ledgerline_client::{Client, Key, Transaction, Value, limits};
 
 use super::care::{Entry, Party, Tag};
 use super::overlap::Days;
@@ -205,6 +205,16 @@ pub(super) async fn find(
     party: &Party,
     like: &ClaimId,
 ) -> Result<Option<ClaimId>, Error> {
+    find_by(transaction, party, like, |key| async { Ok(transaction.get(key).await?) }).await
+}
+
+/// The same, by a note that `get` reads.
+pub(super) async fn find_by<Noted: Future<Output = Result<Option<Value>, Error>>>(
+    transaction: &Transaction,
+    party: &Party,
+    like: &ClaimId,
+    get: impl FnOnce(Key) -> Noted,
+) -> Result<Option<ClaimId>, Error> {
     let is_it = |id: &ClaimId| Tag::of_key(id) == party.key;
     if party.member == Tag::of_member(like) {
         let id = ClaimId { payer: party.payer.clone(), ..like.numbered(party.number) };
@@ -215,7 +225,7 @@ pub(super) async fn find(
             _ => {}
         }
     }
-    let noted = transaction.get(note_at(&party.region, &like.provider, &party.payer, party.key));
+    let noted = get(note_at(&party.region, &like.provider, &party.payer, party.key));
     let id = noted.await?.and_then(|it| ClaimId::from_key(&str::from_utf8(&it).ok()?.into()));
     Ok(id.filter(is_it))
 }

@@ -7,6 +7,7 @@ use ledgerline_client::{Level, Transaction};
 
 use super::associated::note_id;
 use super::numbers;
+use crate::documents::x12;
 use crate::store::notes::{Name, Note, keys_noted_since};
 use crate::store::pass::{Pass, Visit};
 use crate::store::source::{first_id, opened_claim, opened_lineage};
@@ -43,6 +44,9 @@ async fn write_notes(visit: &Visit<'_>) -> Result<Option<String>, Error> {
             && let Some(number) = numbers::posted_number(claim)
         {
             sharing(id, &number).keep(&transaction, ()).await?;
+        }
+        if let Some(account) = claim.reference.as_deref().filter(|_| x12::is_a_part(claim)) {
+            Note::Shared(x12::name(&id.payer, &[account])).keep(&transaction, true).await?;
         }
         if claim.replaces.is_none() && claim.mark.is_some() {
             note_id(&transaction, first, &claim.document).await?;

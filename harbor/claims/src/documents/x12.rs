@@ -76,6 +76,12 @@ pub(crate) fn is_one_dependant(one: &crate::Claim, other: &crate::Claim) -> bool
     })
 }
 
+/// Whether it is an interim bill or a late charge.
+pub(crate) fn is_a_part(claim: &crate::Claim) -> bool {
+    sent_as(claim)
+        .is_some_and(|it| matches!(it.frequency, Frequency::Original) && it.facility.1 != "1")
+}
+
 pub(crate) fn is_late_charge(claim: &crate::Claim) -> bool {
     sent_as(claim).is_some_and(|it| it.facility.1 == "5")
 }

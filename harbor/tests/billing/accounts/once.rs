@@ -233,6 +233,125 @@ fn a_line_is_of_the_kind_that_its_document_says_whatever_the_contract_calls_it()
 }
 
 #[test]
+fn a_night_is_one_service_at_any_level_of_care() {
+    let desk = with_second_insurer();
+    for insurer in ["m0", "m1"] {
+        desk.said(&format!(
+            "claim contract m7 0120=1500 0200=3000 0170=500 --from 2026-01-01 --as {insurer}"
+        ));
+        desk.said(&format!("claim accept {insurer} --as m7"));
+    }
+    let nights = |claim: &str, line: &str, day: u8, rest: &str| {
+        desk.said(&format!(
+            "claim submit {claim} --reference A --line {line},3,2026-03-{day:02}{rest} --as m7"
+        ));
+        is_held(&desk, claim)
+    };
+    assert!(!nights(&first(1), "0200=12000", 1, ""));
+    assert!(!nights(&second(1), "0170=1500", 1, ""), "a newborn has its own bed");
+    assert!(!nights(&second(2), "0120=4500", 4, ""));
+    assert!(!nights(&first(2), "0200=12000", 8, ""));
+    assert!(nights(&second(3), "0120=4500", 8, ""));
+    assert!(!nights(&first(3), "0200=12000", 12, ""));
+    assert!(nights(&second(4), "0120=4500", 12, " --left 4500 --after outside"));
+
+    desk.said(&format!(
+        "claim submit {} --reference A --line 0200=12000,3,2026-03-20 --as m7",
+        first(4)
+    ));
+    desk.said(&format!("claim deny {} PR-204", first(4)));
+    assert!(!nights(&second(5), "0200=12000", 20, &format!(" --left 12000 --after {}", first(4))));
+    assert!(nights(&first(5), "0120=4500", 20, ""));
+}
+
+#[test]
+fn one_plan_does_not_pay_a_scan_under_each_of_its_contracts_codes() {
+    let desk = Desk::open();
+    desk.said("claim contract m7 73721=1200 MRI-KNEE=1200 --from 2026-01-01");
+    desk.said("claim accept m0 --as m7");
+    desk.said(&bill(&first(1), "A", ""));
+    pay(&desk, &first(1));
+    desk.list(json!({ "procedures": { "73721": "MRI-KNEE" } }));
+    holds(&desk, &file("B1", &[&scan("A", 1, "", 1850)]));
+}
+
+#[test]
+fn a_secondary_draws_on_the_knee_that_its_modifier_names_whatever_its_code_or_charge() {
+    let desk = with_second_insurer();
+    desk.said("claim contract m7 73721=1200 MRI-KNEE=1200 --from 2026-01-01 --as m1");
+    desk.said("claim accept m1 --as m7");
+    desk.said("claim enrol r0 W1001 --coinsurance 50 --from 2027-01-01");
+    for (id, day, right, line) in [(1, 3, 1850, "MRI-KNEE:lt=1850"), (3, 4, 1900, "73721:LT=1900")]
+    {
+        let (primary, rest) = (first(id), format!(",1,2027-01-0{day}"));
+        desk.said(&format!(
+            "claim submit {primary} --reference A --line 73721:LT=1850{rest} --line 73721:RT={right}{rest} --as m7"
+        ));
+        pay(&desk, &primary);
+        let held = [(id, "73721:LT=1850"), (id + 1, line)].map(|(id, line)| {
+            let claim = second(id);
+            desk.said(&format!(
+                "claim submit {claim} --reference A --line {line}{rest} --left 600 --after {primary} --as m7"
+            ));
+            is_held(&desk, &claim)
+        });
+        assert_eq!(held, [false, true], "{line}");
+    }
+}
+
+#[test]
+fn a_secondary_that_names_the_other_knees_claim_is_held() {
+    let desk = with_second_insurer();
+    desk.said("claim enrol r0 W1001 --coinsurance 50 --from 2027-01-01");
+    let knee = |claim: &str, side: &str, rest: &str| {
+        desk.said(&bill(claim, "A", rest).replace("73721", &format!("73721:{side}")));
+        is_held(&desk, claim)
+    };
+    let after = format!(" --left 600 --after {}", first(1));
+    assert!(!knee(&first(1), "LT", "") && !knee(&first(2), "RT", ""));
+    assert!(knee(&second(1), "RT", &after));
+    desk.said(&format!("claim void {} --as m7", second(1)));
+    assert!(!knee(&second(2), "LT", &after));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn void_claims_hold_up_no_other_however_many_they_are() {
+    let (desk, day) = (with_second_insurer(), "2026-12-20");
+    let hospital = &desk.cluster.client(7).await;
+    let all = Vec::from_iter((0..130).map(|id| visit("m0", "W1001", id, "A", day)));
+    for some in all.chunks(65) {
+        claims_read(&desk, some).await;
+        let voids = Vec::from_iter(
+            some.iter().map(|it| Void { claim: it.claim.clone(), note: Vec::new() }),
+        );
+        let work = |transaction: Transaction| {
+            let voids = &voids;
+            async move {
+                let each = voids.iter().map(|it| it.run(&transaction));
+                futures::future::try_join_all(each).await.map(drop)
+            }
+        };
+        let options = Options { timeout: PATIENCE, ..Options::default() };
+        hospital.transact_with(options, work).await.unwrap();
+    }
+    save(hospital, visit("m1", "Z9", 1, "A", day)).await.unwrap();
+    assert_eq!(hold_on(&desk, &second(1)), None);
+}
+
+#[test]
+fn the_upgrade_finds_an_accounts_late_charges_after_a_reload() {
+    let old = Desk::open();
+    let sum = |dollars: u32| (format!("SV2*0250**{dollars}*UN*1"), dollars);
+    let main = old.bill("x12", stay(1, "A", "1", [1, 3], &[room(2), sum(400)]));
+    old.bill("x12", stay(2, "A", "5", [1, 3], &[sum(300)]));
+    old.said("claim contract m5 99213=1");
+    let claims = exported(&old, &["claim", "status"], "contract/m0/m5");
+    let desk = load(old.founded_again(), "claims", &claims);
+    desk.said("claim upgrade --as m7");
+    rejects(&desk, &stay(3, "A", &format!("7 of {main}"), [1, 3], &[room(2), sum(700)]), TWICE);
+}
+
+#[test]
 fn a_secondary_does_not_follow_another_patients_claim_in_place_of_its_own() {
     let desk = with_second_insurer();
     let others = "claim/r0/bob/m7/m0/1";

@@ -84,11 +84,12 @@ impl Ledger {
         let service = Service {
             at: 0,
             codes: codes.iter().map(|it| digest(it)).collect(),
+            procedure: digest(payer),
             modifiers: [modifier].iter().filter(|it| !it.is_empty()).map(|it| digest(it)).collect(),
             days: (Day(20_300_101), Day(20_300_101)),
             billed: 100,
             is_a_sum: false,
-            is_a_room: false,
+            room: None,
             is_institutional: None,
             is_payable: true,
             is_denied: false,
