@@ -61,7 +61,8 @@ written by the insurer's older programs.
 
 `costs.rs` has the counts. A submit and an approval are unchanged. A denial of a typed claim and a void gain a key and a part. A
 Claim has a key for each name and month, in place of up to five for each day. A line that collides costs up to three reads, for at
-most 128 claims, and any others count as live. Each new entry rewrites its record, at about 170 bytes for each claim there.
+most 128 claims. Past that, voids are [read aside](bugs/1084-void-versions-block-the-next-insurer.md), and any others raise a doubt.
+Each new entry rewrites its record, at about 170 bytes for each claim there.
 
 A hospital cannot bill from the amendment, and again from the raise, until its step has run. That reads its claims in five passes.
 

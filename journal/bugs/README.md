@@ -674,6 +674,12 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [896. A file's new Claims were saved before its own earlier cancellations](896-file-rebills-before-its-voids.md)
 - [897. No interim bill could be saved once a patient's claims had passed 32 MiB](897-history-blocks-interim-bills.md)
 - [898. Each interim bill read every claim that its patient had ever had](898-interim-bills-take-quadratic-time.md)
+- [1080. The same nights were paid twice under two room codes](1080-nights-under-another-room-code.md)
+- [1081. One plan paid a scan under each of its contract's two codes](1081-one-plan-two-contract-codes.md)
+- [1082. A secondary with its contract's own code drew on the wrong line](1082-secondary-draws-on-the-other-knee.md)
+- [1083. A secondary for the right knee could name the left knee's claim](1083-secondary-names-the-other-knees-claim.md)
+- [1084. After 128 void versions, a bill to another insurer was refused for good](1084-void-versions-block-the-next-insurer.md)
+- [1085. After a reload, a late charge could be paid again in a replacement](1085-reload-forgets-late-charges.md)
 - [1050. A date in a rule was read as a subtraction](1050-date-in-a-rule.md)
 - [1051. A missing record's list defeated `otherwise`](1051-missing-list.md)
 - [1052. Behind slow links, a write could be backdated by the whole delay](1052-backdating-behind-slow-links.md)
