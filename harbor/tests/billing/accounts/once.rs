@@ -340,13 +340,18 @@ async fn void_claims_hold_up_no_other_however_many_they_are() {
 
 #[test]
 fn the_upgrade_finds_an_accounts_late_charges_after_a_reload() {
-    let old = Desk::open();
+    let with_pharmacy = |desk: Desk| {
+        desk.said("claim contract m7 0120=1500 0250=1000 --from 2026-01-01");
+        desk.said("claim accept m0 --as m7");
+        desk
+    };
+    let old = with_pharmacy(Desk::open());
     let sum = |dollars: u32| (format!("SV2*0250**{dollars}*UN*1"), dollars);
     let main = old.bill("x12", stay(1, "A", "1", [1, 3], &[room(2), sum(400)]));
     old.bill("x12", stay(2, "A", "5", [1, 3], &[sum(300)]));
     old.said("claim contract m5 99213=1");
     let claims = exported(&old, &["claim", "status"], "contract/m0/m5");
-    let desk = load(old.founded_again(), "claims", &claims);
+    let desk = load(with_pharmacy(old.founded_again()), "claims", &claims);
     desk.said("claim upgrade --as m7");
     rejects(&desk, &stay(3, "A", &format!("7 of {main}"), [1, 3], &[room(2), sum(700)]), TWICE);
 }
