@@ -1,6 +1,6 @@
 # 1054. After a restart, an unused region needed an older shard
 
-**Open below level 4.** Nothing is lost. It ends when any older shard is back, and cannot happen after the region's first write.
+**Open.** Nothing is lost. It ends when any older shard is back, and cannot happen after the region's first write.
 
 **How it showed.** An independent check of the core opened a region, wrote nothing there, and restarted it while the older shard was
 down. All six replicas were ready, and every write timed out.
@@ -8,12 +8,10 @@ down. All six replicas were ready, and every write timed out.
 **Cause.** A new shard votes yes only once it has seen an older shard's seal of the time before its birth. It kept that only in memory,
 and otherwise went by its own first commit.
 
-**Fix.** From level 4 it closes no epoch until then. So any seal of its own shows that the wait is over, to a replica with an empty
-disk too, and nothing new is stored. At level 3, 0.4.0's replicas seal without waiting, so a seal proves nothing, and their log has no
-record that could hold the fact.
+**What was tried.** Commit 18495e0a had it close no epoch until then, from level 4, so that any seal of its own showed that the wait
+was over. An independent check found that worse than the bug, and it was taken out. Entries leave memory only once their epochs have
+closed, so a region that waited beside 1,500 failing calls a second grew by 4.5 MB a second, without limit.
 
-**Cost.** A region that is born while the older shards are down seals nothing until one is back. It took no writes then anyway.
+**What to try next.** Close epochs as usual, and hold back only the reports.
 
-**What is left.** Its replicas still say that they are serving meanwhile.
-
-**Tests.** `an_unused_region_needs_no_older_shard_after_a_restart`. `nor_does_it_at_level_3` is expected to fail.
+**Test.** `an_unused_region_needs_no_older_shard_after_a_restart` is expected to fail.

@@ -23,3 +23,7 @@ of what was billed twice meanwhile. We had first rejected this, because billing 
 
 **Tests.** `an_older_programs_claims_count_under_any_id_for_the_patient` and
 `what_two_programs_have_both_billed_before_the_raise_is_listed`.
+
+**Still open below level 4.** Between a hospital's `claim upgrade` and the raise, nothing finds what an older program has
+billed since. 0.4.0's search found those claims where both insurers had one id for the patient, so that half is worse than it
+was. `and_is_held_before_the_raise_too` is expected to fail.

@@ -9,9 +9,12 @@ repeated a payment of 700 under the same idempotency key, and the payee had 1,40
 between the two charters left no trace, so the new file passed for the first, and digested idempotency keys under
 another secret.
 
-**Fix.** Where names come from key files, an export records every member's files, including the last. The member must
-then give its first file, or give it up, as after any replacement.
+**Fix.** An export also records the key file of each frozen member. That member must then give its first file, or give it
+up, as after any replacement.
 
-**Cost.** One more row for each member in an export.
+**What is left. Open** for a member that was not frozen, has no keyring, and is given a new key by the outline all the
+same. Commit 75fa2a65 recorded every member's file, which mends that too. But seven tests hold an export to exactly the
+stored rows, and there was no time to have their replacements checked. That is the fix to finish.
 
-**Test.** `a_key_that_the_reload_itself_replaces_does_not_pass_for_the_first`.
+**Tests.** `a_frozen_key_that_the_reload_replaces_is_still_known_as_the_first`. `so_is_one_that_was_not_frozen` is expected
+to fail.

@@ -15,3 +15,6 @@ payments for good.
 written again.
 
 **Test.** `an_interrupted_period_is_in_one_file_for_each_member_and_that_file_is_written_again_whole`.
+
+**A regression.** An independent check ran a `--with` file and the usual one with the same daily `--before`. The second was taken for a
+repeat of the first, so the other members got no 835. Such a `--before` is now refused unless `--with` or `--since` says what it means.

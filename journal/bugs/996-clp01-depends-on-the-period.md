@@ -14,3 +14,6 @@ a key on another shard to each submission.
 
 **Test.** `a_claims_account_number_does_not_depend_on_what_else_its_835_has`.
 `references_that_x12_cannot_write_are_not_made_one_account_number` now expects the first claim to keep its number.
+
+**A regression.** An independent check then had `A 1` and `A*1` share a number. A typed reference with a space now takes part in settling
+whose a number is, at the cost of one key.

@@ -10,7 +10,8 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 
 | wrong answers | bugs |
 |---|---|
-| If an older program bills after a hospital's last `claim upgrade`, two insurers that have different ids for the patient can both pay. | [741](741-claims-after-going-back.md) |
+| Below level 4, a hospital that goes back to an older program after `claim upgrade` can be paid twice. The next run of that command lists the pair. | [741](741-claims-after-going-back.md) |
+| If a reload's outline gives a new key to a member that was not frozen and has no keyring, its repeated requests can be saved twice. | [985](985-new-key-in-a-reload.md) |
 
 | backups | bugs |
 |---|---|
@@ -26,7 +27,7 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 | A small disk can fill with the seals of empty epochs, as after days switched off. | [152](152-empty-seals.md), [370](370-seals-spend-the-reserve.md) |
 | If another program fills a disk until the log has no room, that replica answers nothing until there is room. | [439](439-exit-on-a-filled-disk.md) |
 | If three or four clocks are ahead for long, or during another fault, their shard stops until real time catches up. | [155](155-many-early-clocks.md) |
-| Below level 4, a region that has had no write takes none after a restart, until an older shard answers. | [1054](1054-unused-region-waits-anew.md) |
+| A region that has had no write takes none after a restart, until an older shard answers. | [1054](1054-unused-region-waits-anew.md) |
 | Two lost disks stop a shard if a replacement was forced while another replica was far behind. | [159](159-two-honest-disks.md) |
 | One shard's outage can stop the others' seals, slow their restarts, and during a charter change stop their writes. | [161](161-outage-spreads.md), [329](329-slow-start-behind-held-up-seals.md) |
 

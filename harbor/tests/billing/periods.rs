@@ -152,7 +152,8 @@ fn an_interrupted_period_is_in_one_file_for_each_member_and_that_file_is_written
     pay(&desk, "m7", 2);
     pay(&desk, "m6", 12);
     let one = remit(&desk, "one --with m7");
-    remit(&desk, &format!("copy --before {one}"));
+    desk.refuses(&format!("x12 remit copy --before {one}"), "add --with m7");
+    remit(&desk, &format!("copy --before {one} --with m7"));
     assert_eq!(read(&desk, "copy"), read(&desk, "one"));
     remit(&desk, "none --with m7");
     let rest = remit(&desk, "rest");

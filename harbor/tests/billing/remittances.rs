@@ -369,6 +369,20 @@ fn references_that_x12_cannot_write_are_not_made_one_account_number() {
 }
 
 #[test]
+fn nor_is_one_that_it_can_write_made_the_same_as_one_that_it_cannot() {
+    let desk = Desk::open();
+    for (id, reference) in [(1, "A 1"), (2, "A*1")] {
+        let claim = format!("claim/r0/W1001/m7/m0/{id}");
+        let words =
+            format!("claim submit {claim} --line 99213=9,1,2027-01-0{id} --as m7 --reference");
+        assert!(desk.command(&words).arg(reference).status().unwrap().success());
+        desk.settle(&claim);
+    }
+    let advices = desk.remitted("CLP");
+    assert_eq!(Vec::from_iter(advices.iter().filter_map(|it| it.split('*').nth(1))), ["A 1", "2"]);
+}
+
+#[test]
 fn a_typed_claim_does_not_share_its_account_number_in_another_835() {
     let (desk, mut since) = (Desk::open(), String::from("2020-01-01"));
     let bill =

@@ -157,6 +157,14 @@ async fn what_two_programs_have_both_billed_before_the_raise_is_listed() {
     assert_eq!(found, [finding(TO_FIRST, "m1"), finding(to_second, "m0")]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 741:")]
+async fn and_is_held_before_the_raise_too() {
+    let (desk, to_second) = (after_going_back().await, "claim/r0/Z9/m7/m1/1");
+    let steps = [typed(to_second, "A"), format!("claim adjudicate {to_second} --as m1")];
+    assert!(!steps.iter().all(|it| desk.run(it).status.success()), "bug 741: it is approved");
+}
+
 /// Writes a claim on the account `A` as an earlier release did, with no entry and no link.
 fn store(desk: &Desk, claim: &str, place: &str) {
     let fields = "procedures=73721 units=1000 charges=185000 offer=1 replaces=none revision=0";

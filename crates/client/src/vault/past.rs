@@ -3,12 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{Charter, IDEMPOTENCY_TABLE, Key, Timestamp, Value};
+use ledgerline_protocol::{Charter, IDEMPOTENCY_TABLE, Key, PublicKey, Timestamp, Value};
 use ledgerline_secrecy::CipherKey;
 
 use super::{Vault, key_files_of};
 use crate::Error;
-use crate::attempt::holding::{hides_names, was_loaded};
+use crate::attempt::holding::was_loaded;
 
 /// Has 32 bytes for each key file, oldest first. Earlier releases left out the one that was in use at the export.
 const KEYS: &str = "first-key";
@@ -38,16 +38,16 @@ fn former_roles(charter: &Charter) -> impl Iterator<Item = FormerRole> {
     })
 }
 
-/// The records that an export adds, for each member whose key or role has changed. Where names come from key files,
-/// every member has one, since the loading may give it a new key. If an earlier loading has left such a record, the new
-/// value goes after that one's.
-pub fn past_records(charter: &Charter) -> BTreeMap<Key, Value> {
+/// The records that an export adds, for each member whose key or role has changed. So has one whose key is
+/// `frozen`, since the loading is to give it a new one. If an earlier loading has left such a record, the new value
+/// goes after that one's.
+pub fn past_records(charter: &Charter, frozen: &[PublicKey]) -> BTreeMap<Key, Value> {
     let (mut records, roles) = (BTreeMap::new(), Vec::from_iter(former_roles(charter)));
     let lines = roles.iter().map(|it| format!("{} {} {}\n", it.member, it.role, it.until.0));
     let lines = String::from_iter(lines);
     for member in &charter.terms().members {
         let files = key_files_of(charter, &member.name);
-        if files.len() > 1 || hides_names(charter) {
+        if files.len() > 1 || frozen.contains(&member.key) {
             let value = Vec::from_iter(files.iter().flat_map(|it| it.0));
             records.insert(record_of(&member.name, KEYS), value.into());
         }

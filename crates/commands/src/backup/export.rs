@@ -82,8 +82,10 @@ pub fn export(
         copy.visit_commits_after(list.whole_through(), |commits| list.note_commits(commits))?;
         requests = list.finish()?;
     }
-    let mut rows = Rows::new(application, look_up, &charter, (&charter, shard), requests);
-    rows.write_revocations(copy.revocations()?)?;
+    let revocations = copy.revocations()?;
+    let mut rows =
+        Rows::new(application, look_up, &charter, (&charter, shard), requests, &revocations);
+    rows.write_revocations(revocations)?;
     let owned = charter.owned_by(shard);
     copy.visit_entries(|key, entry| match owned.has(key.as_str()) {
         true => rows.write(&key, entry),

@@ -43,9 +43,11 @@ impl<'a, L: LookUp> Rows<'a, L> {
         charter: &'a Charter,
         (placing, shard): (&'a Charter, ShardId),
         requests: LostRequests,
+        revocations: &Revocations,
     ) -> Self {
         let application = application.has_tables(charter.terms()).then_some(application);
-        let mut added = past_records(charter);
+        let mut added =
+            past_records(charter, &Vec::from_iter(revocations.0.values().map(|it| it.key)));
         added.retain(|key, _| placing.locate(key).is_ok_and(|at| at.shard == shard));
         let (out, with_old_text) = (BufWriter::new(io::stdout().lock()), BTreeSet::new());
         Rows { application, out, look_up, charter, placing, added, requests, with_old_text }

@@ -75,7 +75,14 @@ pub fn salvage(
     }
     let mut revocations = copy.revocations()?;
     folder.replay_log(|record| revocations.replay(record))?;
-    let mut rows = Rows::new(application, look_up, &charter, (salvage.placing(), shard), requests);
+    let mut rows = Rows::new(
+        application,
+        look_up,
+        &charter,
+        (salvage.placing(), shard),
+        requests,
+        &revocations,
+    );
     rows.write_revocations(revocations)?;
     salvage.visit_entries(|key, entry| rows.write(&key, entry))?;
     rows.finish()?;

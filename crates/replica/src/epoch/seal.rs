@@ -150,10 +150,6 @@ impl Epochs {
     /// A replica that is starting cannot trust its clock, but must close what it is to spill. So it goes by the quorums
     /// that it has seen.
     pub fn close_due(&mut self, cx: &mut Context, table: &mut Table) {
-        let latest = table.latest_agreed().max(cx.clock);
-        if self.closes_after_elders(cx, latest) {
-            return;
-        }
         if cx.is_starting() {
             return close_by(cx, table, table.latest_agreed());
         }

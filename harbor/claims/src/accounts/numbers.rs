@@ -27,10 +27,11 @@ fn number(claim: &Claim) -> Option<String> {
 
 /// The number by which a claim is known among its hospital's claims to one insurer.
 ///
-/// To spare it a key, a typed claim takes no part unless the number differs from its reference.
+/// To spare it a key, a typed claim takes no part unless the number differs from its reference, or has a space, as one
+/// that differs does.
 pub(crate) fn posted_number(claim: &Claim) -> Option<String> {
     let account = written_account(&account(claim)?);
-    let is_plain = claim.reference.as_ref() == Some(&account);
+    let is_plain = claim.reference.as_ref() == Some(&account) && !account.contains(' ');
     (claim.mark.is_some() || !is_plain).then_some(account)
 }
 

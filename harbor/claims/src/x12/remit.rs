@@ -126,6 +126,17 @@ impl Remit {
         let apart = BTreeSet::from_iter(asked().filter_map(|it| it.with.clone()));
         let is_again =
             asked().flat_map(|it| it.known(&all[0])).any(|it| Some(it.times.end) == self.before);
+        let ends_there =
+            |it: &&Series| it.periods.iter().any(|it| Some(it.times.end) == self.before);
+        if let (None, None, Some(before)) = (&self.with, self.since, self.before)
+            && all[0].periods.iter().all(|it| it.times.end < before)
+            && let Some(name) = asked().find(ends_there).and_then(|it| it.with.as_ref())
+        {
+            return Err(Error::Period(format!(
+                "ends where one with {name} did. To write that file again, add --with {name}. For the other members' \
+                 period, give its --since too"
+            )));
+        }
         let part = |series: &Series| {
             if !is_asked(&series) {
                 return Ok(Part { times: Vec::new(), new: Vec::new() });

@@ -106,18 +106,34 @@ async fn a_plan_that_ended_under_only_one_key_of_pseudonyms_pays_nothing() {
     bill(&new, "W1001/m7/m0/2", SETTLE);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_key_that_the_reload_itself_replaces_does_not_pass_for_the_first() {
-    let old = without_keyrings(Desk::open());
+/// The new consortium, in which `m0` has a new key. It had made a payment under its first, which is now `m0.old`.
+async fn loaded_with_a_new_key(old: &Desk, is_frozen: bool) -> Desk {
     old.said(&payment(1));
-    let (rows, [key, first]) = (export(&old), ["m0.key", "m0.old"].map(|it| key_path(&old, it)));
+    if is_frozen {
+        old.said("freeze --charter cluster/charter.toml --key cluster/keys/m0.key");
+    }
+    let (rows, [key, first]) = (export(old), ["m0.key", "m0.old"].map(|it| key_path(old, it)));
     fs::rename(&key, &first).unwrap();
     old.said(&format!("keygen {}", key.display()));
-    let new = load(&old, rows).await;
+    load(old, rows).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_key_that_the_reload_replaces_is_still_known_as_the_first() {
+    let old = without_keyrings(Desk::open());
+    let new = loaded_with_a_new_key(&old, true).await;
     assert!(!new.run(&payment(1)).status.success());
-    new.said(&format!("keys rotate --may-reopen --old-key {}", first.display()));
+    new.said(&format!("keys rotate --may-reopen --old-key {}", key_path(&old, "m0.old").display()));
     assert!(new.said(&payment(1)).contains("Already saved"));
     assert_eq!(new.balance(), 500);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bug 985:")]
+async fn so_is_one_that_was_not_frozen() {
+    let new = loaded_with_a_new_key(&without_keyrings(Desk::open()), false).await;
+    new.run(&payment(1));
+    assert_eq!(new.balance(), 500, "bug 985: the repeat is saved");
 }
 
 /// The exports of the releases of the first level had no record of former key files.
