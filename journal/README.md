@@ -233,6 +233,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [An independent check of the replica's threads](check-of-the-planes.md)
 - [The upgrade to 0.4.0, checked with the old releases' own programs](checking-the-upgrade.md)
 - [The promises of 0.4.0, checked from outside](checking-0.4.0.md)
+- [Independent checks of 49b5083f, and of its first fixes](checks-of-49b5083f.md)
 - [Were the restaged tests as strict?](restaged-tests.md)
 - [Tests that were eased after they failed](eased-tests.md), and what to restore
 - [A local cluster that leaves nothing behind](local-cluster.md)

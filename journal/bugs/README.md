@@ -1,12 +1,14 @@
 # The bugs
 
 One page for each bug that was found at 213b7f9 or since: how it showed, what caused it, how it was fixed, and which test shows it.
-Those that are **open**, in whole or in part, are [listed first](#open-bugs), and each has a test that is expected to fail.
+Those that are **open**, in whole or in part, are [listed first](#open-bugs), and each has a test that is expected to fail,
+apart from 1100 to 1104.
 What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [What the fixes cost](cost.md) has one too.
 
 ## Open bugs
 
-None is known to lose data. [The README](../../README.md#known-issues) repeats those that a user is likely to meet.
+[The README](../../README.md#known-issues) repeats the wrong answers and the leaks, and those that a user is likely to meet.
+[The checks of 49b5083f](../checks-of-49b5083f.md#what-is-left) list what is left of the bugs that count as fixed.
 
 | wrong answers | bugs |
 |---|---|
@@ -28,6 +30,7 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 | If another program fills a disk until the log has no room, that replica answers nothing until there is room. | [439](439-exit-on-a-filled-disk.md) |
 | If three or four clocks are ahead for long, or during another fault, their shard stops until real time catches up. | [155](155-many-early-clocks.md) |
 | A region that has had no write takes none after a restart, until an older shard answers. | [1054](1054-unused-region-waits-anew.md) |
+| A split's child that has lost three disks before it begins cannot be revived until then. | [1102](1102-waiting-child-cannot-be-revived.md) |
 | Two lost disks stop a shard if a replacement was forced while another replica was far behind. | [159](159-two-honest-disks.md) |
 | One shard's outage can stop the others' seals, slow their restarts, and during a charter change stop their writes. | [161](161-outage-spreads.md), [329](329-slow-start-behind-held-up-seals.md) |
 
@@ -35,6 +38,10 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 |---|---|
 | If a record gets more updates than it can take, reads of it may fail too. Below level 3, a few busy writers are enough. | [590](590-readers-of-a-full-record.md), [166](166-starved-reader.md) |
 | On a starved machine, calls of a Python gather that update one record can end in `Conflict`. | [796](796-gather-conflicts-with-itself.md) |
+| A shard that needs a slow fourth replica fails calls. | [1103](1103-slow-fourth-replica.md) |
+| While seals are held up, scans and balances can fail after several replicas were cut off in turn. | [1100](1100-missed-commits-fail-scans.md) |
+| A rolling restart ends every listing of a table. | [1101](1101-restart-ends-listings.md) |
+| A page of an index can need more ranges than a transaction may scan. | [1104](1104-listing-takes-many-ranges.md) |
 | A scan of a range that gets new records all the time may fail. | [680](680-scans-beside-inserts.md) |
 | An overload can leave some outcomes unknown, and make seals late. | [137](137-unknown-in-an-overload.md), [144](144-seals-behind-a-flood.md), [553](553-late-seals-on-unequal-machines.md) |
 | A few calls can be refused just after an overload, or below level 3 after a slow restart. | [566](566-shed-after-a-surge.md), [520](520-no-reports-below-level-3.md) |
@@ -576,6 +583,9 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [796. On a starved machine, a gather's calls can conflict with each other](796-gather-conflicts-with-itself.md)
 - [810. A round that only the liar could complete was given a whole wait](810-split-second-round.md)
 - [815. A power cut damaged folders that had just been moved](815-moved-folders.md)
+
+## Found at 49b5083f or since
+
 - [978. Behind a pooler, mirrors wrote rows into each other's tables](978-mirrors-behind-a-pooler.md)
 - [979. A mirror's step could be too long ever to finish](979-mirror-steps-without-a-bound.md)
 - [980. One long word stopped a mirror whose user had added an index](980-index-refuses-a-record.md)
@@ -687,3 +697,8 @@ None is known to lose data. [The README](../../README.md#known-issues) repeats t
 - [1053. A feed from "now" missed a backdated write](1053-feed-misses-a-backdated-write.md)
 - [1054. After a restart, an unused region needed an older shard](1054-unused-region-waits-anew.md)
 - [985. A member that got its new key in a reload had a repeated payment saved twice](985-new-key-in-a-reload.md)
+- [1100. While seals are held up, replicas that have missed different commits fail scans and balances](1100-missed-commits-fail-scans.md)
+- [1101. A rolling restart ends every listing of a table](1101-restart-ends-listings.md)
+- [1102. A split's waiting child cannot be revived](1102-waiting-child-cannot-be-revived.md)
+- [1103. A shard that needs its slow fourth replica fails calls](1103-slow-fourth-replica.md)
+- [1104. A transaction's page of an index can need more than its 16 ranges](1104-listing-takes-many-ranges.md)

@@ -82,3 +82,16 @@ No rate that holds at a distance was searched for.
 The cost was not bisected. Two things show in the figures. The run stores 3% more keys. And batches have all but gone, while retries
 have tripled: a ruling no longer shares a transaction with another hospital's, whose parts would show it that claim. So the rulings
 of the busiest patients go one at a time, which probably explains the conflicts, up from 9 to 28 in a run to 92 to 132.
+
+## Against 49b5083f
+
+d76375c7 has the first fixes of the bugs from 820 on. The two commits took turns, three runs each, of `ledgerline bench --rate 7000
+--seconds 30 --liars mixed --hostile-percent 6`, on an idle VM of 32 cores. Every audit was clean, and no outcome was unknown.
+
+| version | saved | p50 ms | p99 ms | CPU µs each | largest replica, MB | held |
+|---|---|---|---|---|---|---|
+| 49b5083f | over 99.99% | 91, 79, 81 | 231, 182, 187 | 4,064, 4,007, 3,978 | 256 to 263 | 3 of 3 |
+| d76375c7 | over 99.99% | 82, 83, 86 | 187, 192, 189 | 4,028, 4,015, 4,043 | 262 to 270 | 3 of 3 |
+
+So no cost shows in the main job. Runs through a failure, at a distance and past the rate that holds were not made. The bound on
+backdated writes should matter there, since a part that arrives over 5 s late now waits for two peers' votes.

@@ -1,0 +1,12 @@
+# 1103. A shard that needs its slow fourth replica fails calls
+
+**Found by** an independent study of the limits.
+
+**How it showed.** With two replicas absent, one lost race closed a client's window, and the slowest of the four was
+sent more than it could take. Beside a liar that voted and then stopped, the slow replica never caught up.
+
+**Cause.** `is_lost` takes an abort with no believed reason for an overload. `queue_delay` goes by the second and third
+worst of six reports. While a liar votes, clients and seals go at the pace of the other three.
+
+**What is left.** It is open, and has had no attempt and no test yet. It belongs with the work on speed through a
+failure.
