@@ -18,7 +18,7 @@ processors, so none says anything about speed. Their expected amounts are model-
 | Backups and disks, 820 to 864 | Five regressions and two gaps | An upgrade and a rollback beside a split, a salvage after 18 kills, and kills while stores were taken back |
 | Memory, listings and mirrors, 920 to 927 and 970 to 983 | 1104, and a stored day in a refusal | 22,500 recorded transactions, partly beside 0.4.0's replicas. 490 pages of indexes, 120 feeds and 501 samples of mirrors |
 | The record of care, 880 to 898 | Four more ways to be paid twice, which 0.4.0 has too, and one false refusal | 140 of 149 random histories. The other nine were one of those ways |
-| Clocks, rules, 835s and billing | The first fix of 1054 took unbounded memory, and was taken out. Two regressions of 835s | |
+| Clocks, rules, 835s and billing | The first fix of 1054 took nearly four times the memory, and was taken out. Two regressions of 835s | Writes beside a fast clock with two replicas out, pauses, and mixed builds. Most of the fixes of clocks, 835s and billing were only read |
 
 Each check also judged the tests that those fixes had changed. One is weaker, for [741](bugs/741-claims-after-going-back.md). The
 mends of these finds have not been attacked. Most new tests were not run against the old code, and `make planted` was not run.
@@ -39,6 +39,7 @@ Of the bugs that count as fixed:
 Leads that were seen once or only read:
 
 - Seed 7000000000373 of the simulator accuses honest witnesses of a later seal, in 0.4.0 too.
+- A rule such as `now + 60 >= 20281115` is still accepted, and `n * 2080 / 12 / 8` is taken for a date.
 - A busy child never deletes its seed, and a copy that is killed loses what it has not flushed.
 - `charter sign` and `submit` take 16 to 21 s beside a silent replica.
 - A reload's settling stops if one member cannot pay, and may restore a torn refund that its author then makes again. Lost claims cannot

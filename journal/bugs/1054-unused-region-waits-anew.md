@@ -9,8 +9,10 @@ down. All six replicas were ready, and every write timed out.
 and otherwise went by its own first commit.
 
 **What was tried.** Commit 18495e0a had it close no epoch until then, from level 4, so that any seal of its own showed that the wait
-was over. An independent check found that worse than the bug, and it was taken out. Entries leave memory only once their epochs have
-closed, so a region that waited beside 1,500 failing calls a second grew by 4.5 MB a second, without limit.
+was over. An independent check then saw a region that waited beside 1,500 failing calls a second grow by 4.5 MB a second, since
+entries leave memory only once their epochs have closed. We took the change out on that report. The check later saw the memory level
+off at 594 MB, against 159 MB before, so it was no leak with four members. It stays out, since many members were not tried, and the
+random seeds barely reach the rule.
 
 **What to try next.** Close epochs as usual, and hold back only the reports.
 
