@@ -586,20 +586,6 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 
 ## Found at 49b5083f or since
 
-- [978. Behind a pooler, mirrors wrote rows into each other's tables](978-mirrors-behind-a-pooler.md)
-- [979. A mirror's step could be too long ever to finish](979-mirror-steps-without-a-bound.md)
-- [980. One long word stopped a mirror whose user had added an index](980-index-refuses-a-record.md)
-- [981. A new field during a long report blocked every reader of a mirror](981-new-column-blocks-readers.md)
-- [982. In SQLite, a mirror's times compared wrongly with a year](982-times-in-sqlite.md)
-- [983. A mirror could not start if a type had its table's name](983-name-of-a-type.md)
-- [970. A role with only `look_up` could list every debited account](970-debit-tables-list-accounts.md)
-- [971. Paging through an index sent a patient's key and fields to other regions](971-places-leave-their-region.md)
-- [972. An index misordered a word that begins another, and its bounds dropped rows](972-words-that-begin-others.md)
-- [973. A refusal told a token without `read` which other insurer had a claim](973-refusal-names-an-insurer.md)
-- [974. Reopening a secondary claim undid an erasure of it](974-reopening-copies-a-body.md)
-- [975. A secondary claim that was reopened while its key was lost stayed blank](975-reopening-blanks-a-claim.md)
-- [976. After an exception, a Python listing ended as if it were complete](976-listing-ends-after-an-exception.md)
-- [977. The demo's sample claims stopped after 256](977-demo-samples-stop.md)
 - [820. An old charter file, or none, changed what `backup export` and `check` wrote](820-old-charter-file-in-a-reload.md)
 - [821. In a region that was opened later, a half's export had the other half's rows](821-later-regions-half.md)
 - [822. `backup salvage` ignored all of a pending amendment that added a shard](822-salvage-during-a-notice.md)
@@ -625,6 +611,25 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [862. `restore` refused the folder of a replica that had emptied its store](862-restore-refuses-emptied-store.md)
 - [863. An export resumed from a draft whose sync had failed](863-export-resumes-after-failed-sync.md)
 - [864. A backup failed if the store was replaced while it was being opened](864-store-replaced-under-a-backup.md)
+- [880. A secondary passed over a denied primary, which was then corrected, and both paid in full](880-secondary-passes-over-denied-primary.md)
+- [881. A correction by hand, or with a new `CLM01`, was not compared with another insurer's claim](881-correction-leaves-its-account.md)
+- [882. Any correction cleared the doubt of a primary whose secondary had been paid first](882-correction-clears-a-doubt.md)
+- [883. A patient's fifth FHIR Claim of a day was on no list](883-fifth-claim-of-a-day.md)
+- [884. Two insurers both paid if two Claims referred to one patient in different ways](884-patient-spelt-two-ways.md)
+- [885. What one line had left was paid to two secondary claims](885-one-remainder-paid-twice.md)
+- [886. A secondary was paid on a denial while a copy of the denied claim still waited](886-denial-beside-a-waiting-copy.md)
+- [887. A denied service that a secondary had paid was paid again, as a Claim or with a modifier in lower case](887-denied-service-billed-again.md)
+- [888. A FHIR stay was paid for nights that an 837 of its account had billed](888-claim-shares-an-837s-nights.md)
+- [889. A duplicate image was paid if the contract had its own name for the code](889-contracts-own-names.md)
+- [890. A secondary could name another patient's primary, and outlive its own](890-secondary-names-another-patient.md)
+- [891. A second `claim upgrade` missed a primary that an older program had corrected](891-second-upgrade-misses-a-correction.md)
+- [892. `claim upgrade` neither linked nor listed a typed secondary that had its own member id](892-upgrade-silent-on-a-secondary.md)
+- [893. Expelling a secondary insurer froze the claims to the primary](893-expelled-secondary-freezes-primary.md)
+- [894. A claim to a second insurer was too large once its account had about 140 claims](894-account-refused-below-its-limit.md)
+- [895. A claim to a patient's new insurer started a search for each earlier claim, and failed](895-new-member-id-refused.md)
+- [896. A file's new Claims were saved before its own earlier cancellations](896-file-rebills-before-its-voids.md)
+- [897. No interim bill could be saved once a patient's claims had passed 32 MiB](897-history-blocks-interim-bills.md)
+- [898. Each interim bill read every claim that its patient had ever had](898-interim-bills-take-quadratic-time.md)
 - [920. A replica that rejoined kept every write of the history in memory](920-rejoin-keeps-all-history.md)
 - [921. Recent writes were counted in no room](921-recent-writes-in-no-room.md)
 - [922. A replica that returned while seals were held up spilled nothing](922-start-spills-nothing.md)
@@ -633,7 +638,6 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [925. A restart first read every document that was lately replaced](925-start-reads-replaced-documents.md)
 - [926. Each page of each feed read all of its epochs' history](926-feeds-read-history-for-each-page.md)
 - [927. Unsealed debits grew for as long as seals were held up](927-debits-grow-in-a-hold-up.md)
-- [984. The console left claims out, and did not say what its verdicts were about](984-console-says-too-little.md)
 - [940. A client with a slow clock believed retired replicas](940-slow-clock-dials-retired-seats.md)
 - [941. `freeze` took a shard that was down for one that had not begun](941-freeze-skips-a-shard.md)
 - [942. After a pause or a leap of the client's clocks, "now" was another time](942-now-after-a-pause.md)
@@ -645,6 +649,22 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [948. A client that was cut off denied a write that an amendment had allowed](948-denied-while-cut-off.md)
 - [949. The gateway's status gave a role that was not yet in force](949-pending-role-in-status.md)
 - [950. With a replaced key, `status` reported an outage](950-replaced-key-called-an-outage.md)
+- [970. A role with only `look_up` could list every debited account](970-debit-tables-list-accounts.md)
+- [971. Paging through an index sent a patient's key and fields to other regions](971-places-leave-their-region.md)
+- [972. An index misordered a word that begins another, and its bounds dropped rows](972-words-that-begin-others.md)
+- [973. A refusal told a token without `read` which other insurer had a claim](973-refusal-names-an-insurer.md)
+- [974. Reopening a secondary claim undid an erasure of it](974-reopening-copies-a-body.md)
+- [975. A secondary claim that was reopened while its key was lost stayed blank](975-reopening-blanks-a-claim.md)
+- [976. After an exception, a Python listing ended as if it were complete](976-listing-ends-after-an-exception.md)
+- [977. The demo's sample claims stopped after 256](977-demo-samples-stop.md)
+- [978. Behind a pooler, mirrors wrote rows into each other's tables](978-mirrors-behind-a-pooler.md)
+- [979. A mirror's step could be too long ever to finish](979-mirror-steps-without-a-bound.md)
+- [980. One long word stopped a mirror whose user had added an index](980-index-refuses-a-record.md)
+- [981. A new field during a long report blocked every reader of a mirror](981-new-column-blocks-readers.md)
+- [982. In SQLite, a mirror's times compared wrongly with a year](982-times-in-sqlite.md)
+- [983. A mirror could not start if a type had its table's name](983-name-of-a-type.md)
+- [984. The console left claims out, and did not say what its verdicts were about](984-console-says-too-little.md)
+- [985. A member that got its new key in a reload had a repeated payment saved twice](985-new-key-in-a-reload.md)
 - [990. A `--since` after the last period left payments out of every 835](990-835-gap.md)
 - [991. A second `x12 remit` emptied the file of one that was still running](991-two-remits-one-file.md)
 - [992. `x12 remit --with` one's own name began a second series for everyone](992-remit-with-own-name.md)
@@ -696,7 +716,6 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [1052. Behind slow links, a write could be backdated by the whole delay](1052-backdating-behind-slow-links.md)
 - [1053. A feed from "now" missed a backdated write](1053-feed-misses-a-backdated-write.md)
 - [1054. After a restart, an unused region needed an older shard](1054-unused-region-waits-anew.md)
-- [985. A member that got its new key in a reload had a repeated payment saved twice](985-new-key-in-a-reload.md)
 - [1100. While seals are held up, replicas that have missed different commits fail scans and balances](1100-missed-commits-fail-scans.md)
 - [1101. A rolling restart ends every listing of a table](1101-restart-ends-listings.md)
 - [1102. A split's waiting child cannot be revived](1102-waiting-child-cannot-be-revived.md)

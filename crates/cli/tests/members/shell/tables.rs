@@ -61,6 +61,7 @@ fn an_export_has_just_what_its_member_may_read_and_imports_elsewhere() {
     desk.said("import all");
     desk.write("large", r#"{"key":"tally/b","total":"1200000000000000"}"#);
     desk.fails("import large", 1, "more than the 1000000000000000 that one transaction may add");
+    fs::remove_file(desk.file("large")).unwrap();
 
     let own = mail("m0") + tallies;
     assert_eq!(
