@@ -74,7 +74,7 @@ class Bill:
     follows: "Bill | None"
     replaces: "Bill | None"
     claim: ClaimId = field(init=False)
-    # The latest version in the claim's story, while this bill has not been replaced.
+    # Its latest version in the claim's story.
     stored: dict[str, Any] = field(default_factory=dict)
     is_replaced: bool = False
     is_reopened: bool = False
@@ -101,6 +101,9 @@ class Bill:
     @property
     def rulings(self) -> list[tuple[Line, dict[str, Any]]]:
         return list(zip(self.lines, self.stored["lines"], strict=True))
+
+    def ruling_on(self, service: Service) -> dict[str, Any]:
+        return next(ruled for line, ruled in self.rulings if line.service == service)
 
     def __str__(self) -> str:
         lines = " ".join(f"{it.contract_code}:{it.modifier}@{it.service.day}" for it in self.lines)

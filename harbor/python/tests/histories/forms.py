@@ -3,7 +3,7 @@
 from datetime import datetime, timedelta
 from typing import Any
 
-from histories.care import Bill, Line
+from histories.care import Bill, Form, Line, Service
 
 NPI = "1234567893"
 PAYER_IDS = {"m0": "60054", "m1": "60055", "m2": "60056"}
@@ -12,16 +12,17 @@ CPT, REVENUE = "http://www.ama-assn.org/go/cpt", "https://www.nubc.org/CodeSyste
 Json = dict[str, Any]
 
 
-def not_this_plans(ruled: Json) -> bool:
-    return bool(ruled["denial"] == "CO-109")
+def left_by(earlier: Bill, service: Service) -> int:
+    """What a ruled bill leaves of a service. `CO-109` says that it is another plan's to pay."""
+    ruled = earlier.ruling_on(service)
+    return int(ruled["billed_cents" if ruled["denial"] == "CO-109" else "patient_owes_cents"])
 
 
-def left(earlier: Bill) -> list[int]:
-    """What a ruled bill leaves of each line for the next plan."""
-    return [
-        ruled["billed_cents"] if not_this_plans(ruled) else ruled["patient_owes_cents"]
-        for _, ruled in earlier.rulings
-    ]
+def left(bill: Bill) -> list[int]:
+    """What is left of each line of a bill to a later plan."""
+    if bill.follows:
+        return [left_by(bill.follows, it.service) for it in bill.lines]
+    return [left_outside(it) for it in bill.lines]
 
 
 def left_outside(line: Line) -> int:
@@ -31,6 +32,7 @@ def left_outside(line: Line) -> int:
 
 def directory(bill: Bill, hospital: str) -> Json:
     patient = {"region": "r0", "id": bill.member_id}
+    system = f"{CPT}|" if bill.form is Form.FHIR else ""
     return {
         "currency": "USD",
         "time_zone": "UTC",
@@ -38,7 +40,7 @@ def directory(bill: Bill, hospital: str) -> Json:
         "members": {NPI: hospital, **{payer: name for name, payer in PAYER_IDS.items()}},
         "patients": {name: patient for name in bill.patient_names},
         "procedures": {
-            it.code: it.contract_code for it in bill.lines if it.code != it.contract_code
+            system + it.code: it.contract_code for it in bill.lines if it.code != it.contract_code
         },
     }
 
@@ -100,9 +102,10 @@ def x12_earlier_plans(bill: Bill) -> list[str]:
         segments += ["SBR*P*18*Gx******12", f"AMT*D*{dollars(paid)}", "OI***Y***Y"]
         segments += ["NM1*IL*1*LOVELL*ADA****MI*outside", "NM1*PR*2*PLAN*****PI*77777"]
     for earlier in bill.chain[:-1]:
+        paid = sum(earlier.ruling_on(it.service)["insurer_owes_cents"] for it in bill.lines)
         segments += [
             f"SBR*{'PST'[earlier.place - 1]}*18*G{earlier.insurer}******12",
-            f"AMT*D*{dollars(earlier.stored['ruling']['insurer_owes_cents'])}",
+            f"AMT*D*{dollars(paid)}",
             "OI***Y***Y",
             f"NM1*IL*1*LOVELL*ADA****MI*{earlier.member_id}",
             f"NM1*PR*2*PLAN*****PI*{PAYER_IDS[earlier.insurer]}",
@@ -133,7 +136,7 @@ def x12_line(bill: Bill, at: int) -> list[str]:
         share = left_outside(line)
         segments += ruling("77777", service.charge - share, [{"reason": "PR-2", "cents": share}])
     for earlier in bill.chain[:-1]:
-        ruled = earlier.stored["lines"][at]
+        ruled = earlier.ruling_on(service)
         payer = PAYER_IDS[earlier.insurer]
         segments += ruling(payer, ruled["insurer_owes_cents"], ruled["reductions"])
     return segments

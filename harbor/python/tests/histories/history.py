@@ -47,6 +47,7 @@ class History:
         self.renaming_insurers = random.choice([[], [], INSURERS, random.sample(INSURERS, 1)])
         self.new_accounts = random.choice([0, 0, 0.3, 1])
         self.misspellings = random.choice([0, 0.3])
+        self.splitting = random.choice([0, 0.5])
         self.spellings = random.choice([1, 4])
         self.accepting = random.choice([0, 0, 0.3])
         patients = [Patient(f"p{seed}", random.random() < 0.6)]
@@ -64,7 +65,8 @@ class History:
             care = [Service(first, WARD, "", DAYS[0], units=3)]
         else:
             kinds = [(SCAN, "LT"), (SCAN, "RT"), (XRAY, ""), (VISIT, "")]
-            possible = [Service(first, *kind, day) for kind in kinds for day in DAYS]
+            days = DAYS[: self.random.randint(1, len(DAYS))]
+            possible = [Service(first, *kind, day) for kind in kinds for day in days]
             care = self.random.sample(possible, self.random.choice([1, 1, 2, 4]))
         return [[replace(it, patient=patient) for it in care] for patient in patients]
 
@@ -178,7 +180,10 @@ class History:
     def draw_next(self, earlier: Bill) -> Bill:
         others = [it for it in INSURERS if all(it != plan.insurer for plan in earlier.chain)]
         insurer = self.random.choice(others)
-        return self.draw_bill(insurer, earlier.place + 1, services(earlier), earlier)
+        care = services(earlier)
+        if self.random.random() < self.splitting:
+            care = [self.random.choice(left_over(earlier))]
+        return self.draw_bill(insurer, earlier.place + 1, care, earlier)
 
     def draw_bill(
         self,
@@ -189,6 +194,9 @@ class History:
         replaces: Bill | None = None,
     ) -> Bill:
         form = self.random.choice(self.forms)
+        # A FHIR Claim must have each item of the responses that it carries.
+        if follows and any(services(it) != care for it in follows.chain) and form is Form.FHIR:
+            form = Form.TYPED
         # An institutional bill for a visit would be the hospital's part of it, which is other care.
         is_institutional = care[0].is_stay or (
             all(it.code != VISIT for it in care) and self.random.random() < 0.3
@@ -314,9 +322,13 @@ def is_approved(bill: Bill) -> bool:
     return bool(bill.stored["stage"] == "approved")
 
 
+def left_over(bill: Bill) -> list[Service]:
+    return [it for it in services(bill) if forms.left_by(bill, it)]
+
+
 def can_be_followed(bill: Bill) -> bool:
     is_ruled = bill.stored["ruling"] and not bill.is_reopened
-    return bool(is_ruled and bill.place < len(INSURERS) and any(forms.left(bill)))
+    return bool(is_ruled and bill.place < len(INSURERS) and left_over(bill))
 
 
 def can_precede(earlier: Bill, later: Bill) -> bool:

@@ -25,10 +25,10 @@ def can_be_known(one: Bill, its: Line, other: Bill, others: Line) -> bool:
     has_a_name = bool(names(one) & names(other))
     if set(one.chain) & set(other.chain):
         return True
+    if its.service.is_stay and has_a_name:
+        return True
     if one.insurer != other.insurer:
         return has_a_name and has_a_code
-    if its.service.is_stay and one.account == other.account:
-        return True
     # Within a plan, another modifier marks a true repeat.
     return has_a_code and its.modifier.upper() == others.modifier.upper()
 
@@ -70,8 +70,7 @@ def benefits(bill: Bill) -> list[int]:
     alone = [FEES[it.code] * it.service.units * share // 100 for it in bill.lines]
     if bill.place == 1:
         return alone
-    left = forms.left(bill.follows) if bill.follows else map(forms.left_outside, bill.lines)
-    return [min(pair) for pair in zip(alone, left, strict=True)]
+    return [min(pair) for pair in zip(alone, forms.left(bill), strict=True)]
 
 
 def lines_beside(bill: Bill, bills: list[Bill]) -> Iterator[Line]:
