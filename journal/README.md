@@ -224,6 +224,7 @@ version. A note below marks each whose mechanism is gone. [The protocol](../docs
 - [A quicker `make test`](a-quicker-suite.md)
 - [A client's memory grows, and then stops](client-memory.md)
 - [Checking histories](checking-histories.md)
+- [An oracle for paying each service once](billing-oracle.md)
 - [Cutting the manual](manual.md), and [reading it cold](cold-reading.md) before 0.4.0
 - [What changed before the first release](first-release.md)
 - [Power cuts and half-hour runs, on earlier versions](long-runs.md)

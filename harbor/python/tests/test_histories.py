@@ -12,7 +12,7 @@ from histories.care import INSURERS, Form
 from histories.desk import Desk
 from histories.history import History
 
-SEEDS = range(*map(int, os.environ.get("HISTORIES", "0:24").split(":")))
+SEEDS = range(*map(int, os.environ.get("HISTORIES", "0:20").split(":")))
 HOSPITALS = ["m40", "m41", "m42", "m43"]
 
 

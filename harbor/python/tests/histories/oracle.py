@@ -77,7 +77,9 @@ def lines_beside(bill: Bill, bills: list[Bill]) -> Iterator[Line]:
     """The other claims' lines that a bill must reckon with."""
     for other in bills:
         is_related = other in bill.chain or {bill, bill.replaces} & set(other.chain)
-        if is_related or not other.stands or other.is_reopened:
+        # A reopened claim asks for nothing, but its own plan is billed again by correcting it.
+        is_elsewhere = other.is_reopened and other.insurer != bill.insurer
+        if is_related or is_elsewhere or not other.stands:
             continue
         for line, ruled in other.rulings:
             denial = ruled["denial"]
