@@ -106,6 +106,11 @@ async fn a_plan_that_ended_under_only_one_key_of_pseudonyms_pays_nothing() {
     bill(&new, "W1001/m7/m0/2", SETTLE);
 }
 
+/// No gift or list of keys then tells of a member's key file.
+fn with_no_contract_or_keyring() -> Desk {
+    without_keyrings(Desk::beside(TestCluster::start(&harbor_plan(1, 8))))
+}
+
 /// The new consortium, in which `m0` has a new key. It had made a payment under its first, which is now `m0.old`.
 async fn loaded_with_a_new_key(old: &Desk, is_frozen: bool) -> Desk {
     old.said(&payment(1));
@@ -120,7 +125,7 @@ async fn loaded_with_a_new_key(old: &Desk, is_frozen: bool) -> Desk {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_frozen_key_that_the_reload_replaces_is_still_known_as_the_first() {
-    let old = without_keyrings(Desk::open());
+    let old = with_no_contract_or_keyring();
     let new = loaded_with_a_new_key(&old, true).await;
     assert!(!new.run(&payment(1)).status.success());
     new.said(&format!("keys rotate --may-reopen --old-key {}", key_path(&old, "m0.old").display()));
@@ -131,7 +136,7 @@ async fn a_frozen_key_that_the_reload_replaces_is_still_known_as_the_first() {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "bug 985:")]
 async fn so_is_one_that_was_not_frozen() {
-    let new = loaded_with_a_new_key(&without_keyrings(Desk::open()), false).await;
+    let new = loaded_with_a_new_key(&with_no_contract_or_keyring(), false).await;
     new.run(&payment(1));
     assert_eq!(new.balance(), 500, "bug 985: the repeat is saved");
 }
