@@ -44,6 +44,8 @@ Reading the code showed four more faults that the oracle had not drawn. One plan
 contract's own. A secondary under a contract's own code draws on the wrong one of two lines. A secondary for one knee may name the
 other knee's claim. And over 128 void versions of a service stop its bill to another insurer.
 
+These five are bugs 1080 to 1084. With them mended, the suite's 20 seeds pass.
+
 ## What it leaves out
 
 It has no deductibles, late charges, periods, files of several claims, voids in files, lost keys, erasure, expulsion or upgrade.

@@ -5,9 +5,11 @@ start, `backup take`, `keygen` and `x12 remit` all failed there.
 
 **Cause.** A name is synced by opening its folder, which takes the right to list it.
 
-**Fix.** Where that is denied, the file system is synced through the file itself.
+**Fix.** Where that is denied, the file itself is synced. On ext4, XFS and btrfs that commits its name too, though POSIX
+does not promise it, and no test cuts the power.
 
-**Cost.** In such a folder a sync also waits for other programs' writes.
+**A first attempt** synced the whole file system. That waits for other programs' writes: a minute beside the test suite, and
+over two on a saturated disk, in which replicas did not start and a client's call timed out.
 
 **Test.** The tests in `crates/cli/tests/operators/unprivileged.rs`.
 

@@ -93,5 +93,13 @@ d76375c7 has the first fixes of the bugs from 820 on. The two commits took turns
 | 49b5083f | over 99.99% | 91, 79, 81 | 231, 182, 187 | 4,064, 4,007, 3,978 | 256 to 263 | 3 of 3 |
 | d76375c7 | over 99.99% | 82, 83, 86 | 187, 192, 189 | 4,028, 4,015, 4,043 | 262 to 270 | 3 of 3 |
 
-So no cost shows in the main job. Runs through a failure, at a distance and past the rate that holds were not made. The bound on
-backdated writes should matter there, since a part that arrives over 5 s late now waits for two peers' votes.
+3fb7f6ec, which has the later mends too, then took turns with it for 20 s with `--faults lose-each`. No run held, and none left an
+outcome unknown.
+
+| version | saved, % | p50 ms | p99 ms |
+|---|---|---|---|
+| 49b5083f | 98.49, 99.98, 99.99 | 145, 109, 94 | over 1% were not saved, 1,674, 714 |
+| 3fb7f6ec | 99.95, 99.99, 99.98 | 101, 93, 92 | 1,386, 873, 880 |
+
+So no cost shows in the main job. Runs at a distance and past the rate that holds were not made. The bound on
+backdated writes may matter there, since a part that arrives over 5 s late now waits for two peers' votes.

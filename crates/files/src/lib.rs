@@ -138,12 +138,12 @@ fn folder_of(path: &Path) -> io::Result<PathBuf> {
 /// Makes the name of a file or a folder durable. Syncing a file does not sync the entry that leads to it.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     match File::open(folder_of(path)?) {
-        // A folder that we may not list cannot be opened, but its file system can be synced through what is in it.
+        // A folder that we may not list cannot be opened. But ext4, XFS and btrfs commit a name with the file that has it.
         Err(error) if error.kind() == ErrorKind::PermissionDenied => {
             // A log may be ours only to add to.
             let file = File::open(path)
                 .or_else(|denied| File::options().append(true).open(path).map_err(|_| denied));
-            Ok(rustix::fs::syncfs(file?)?)
+            file?.sync_all()
         }
         folder => folder?.sync_all(),
     }
