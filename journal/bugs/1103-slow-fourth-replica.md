@@ -10,3 +10,7 @@ worst of six reports. While a liar votes, clients and seals go at the pace of th
 
 **What is left.** It is open, and has had no attempt and no test yet. It belongs with the work on speed through a
 failure.
+
+**It can fail `make test`.** At 55d9201d the check of the promises had one contended call of 13,202 refused as overloaded, while a
+silent liar and a pause left four replicas, and the rest of the suite kept them waiting for cores. It had passed at 51afae83, and failed
+in the same phase on a far busier machine. That fits `is_lost`, but it was not traced, nor compared with 0.4.0. The check is unchanged.
